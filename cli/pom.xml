@@ -111,6 +111,20 @@
                   <outputDirectory>${tutti.libraryDirectory}</outputDirectory>
                 </configuration>
               </execution>
+              <!-- bin/tutti passes this library's path, so that a node needs no space or execute permission in /tmp. -->
+              <execution>
+                <id>unpack-zstd</id>
+                <phase>package</phase>
+                <goals>
+                  <goal>unpack-dependencies</goal>
+                </goals>
+                <configuration>
+                  <includeArtifactIds>zstd-jni</includeArtifactIds>
+                  <includes>linux/amd64/*,linux/aarch64/*</includes>
+                  <overWriteReleases>true</overWriteReleases>
+                  <outputDirectory>${tutti.libraryDirectory}</outputDirectory>
+                </configuration>
+              </execution>
             </executions>
           </plugin>
         </plugins>

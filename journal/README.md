@@ -12,6 +12,7 @@
 - [Anti-entropy rounds and transfers](design/anti-entropy.md)
 - [A fixed or a steered throttle](design/background-scheduler.md)
 - [Sorted runs of bounded files](design/bounded-files.md)
+- [Packed rows, compact indexes and zstd](design/file-format-3.md)
 - [Clients with wrong clocks](design/client-clocks.md)
 - [Clock faults that all nodes share](design/cluster-clock.md)
 - [Reads from data larger than memory](design/cold-reads.md)

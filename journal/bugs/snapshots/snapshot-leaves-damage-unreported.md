@@ -10,6 +10,6 @@
 
 **Cost.** One paced scan per shard at a time. If the scan and the rebuild outlast the command's second attempt, the command must be repeated.
 
-**Open.** A trailer that is corrupted while the node runs is still reported only at its next start. No fix was tried; the shard could call the [repair of footers](../disk-faults/lowered-factor-keeps-corrupt-trailer.md). `repairsCorruptFooterThatTheCopyFinds`, an expected failure, shows it.
+**A corrupt footer** keeps the copy from opening the file at all, so there were no tables and ranges to scan, and only the next start reported it. The shard now calls the [repair of footers](../disk-faults/lowered-factor-keeps-corrupt-trailer.md), which compacts the shard from the footer that it has in memory. If that outlasts the second attempt, the command must be repeated too.
 
-**Test.** `SnapshotCaptureTest.rebuildsRangesOfCorruptBlockThatTheCopyFinds`.
+**Test.** `SnapshotCaptureTest.rebuildsRangesOfCorruptBlockThatTheCopyFinds` and `repairsCorruptFooterThatTheCopyFinds`.

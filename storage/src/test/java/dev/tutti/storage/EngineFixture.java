@@ -49,6 +49,9 @@ final class EngineFixture {
     RetentionPolicy policy = RetentionPolicy.RETAIN_ALL;
     StorageEngine engine;
 
+    /** Takes effect at the next start. */
+    boolean writesCompactFiles = true;
+
     /** Compaction slices wait for this. */
     CompletableFuture<Void> compactionGate = CompletableFuture.completedFuture(null);
 
@@ -94,6 +97,9 @@ final class EngineFixture {
                 .thenApply(engines -> {
                     StorageEngine opened = engines.getFirst();
                     opened.setRetentionPolicySource(() -> policy);
+                    if (writesCompactFiles) {
+                        opened.enableCompactFiles();
+                    }
                     engine = opened;
                     return opened;
                 });

@@ -51,7 +51,10 @@ final class NodeFixture {
                 .toList();
         return new NodeStorage(DIRECTORY, process.getFileSystem(), settings, log, shards)
                 .open((old, _, _) -> old.states().getFirst())
-                .thenAccept(opened -> engines = opened);
+                .thenAccept(opened -> {
+                    opened.forEach(StorageEngine::enableCompactFiles);
+                    engines = opened;
+                });
     }
 
     void open() {

@@ -11,6 +11,9 @@ public enum ClusterFeature {
     /** A replica may answer a read with a summary of its copy, in place of rows. */
     READ_CONFIRMATIONS(5),
 
+    /** Sorted files have format version 3. Nodes ship them to each other. */
+    COMPACT_FILES(5),
+
     /** TRUNCATE, DROP, GRANT and ALTER are ordered by the client's timestamp. */
     STATEMENT_ORDERING(5),
 

@@ -104,19 +104,18 @@ public final class ByteWriter {
         return this;
     }
 
-    /** Writes value as unsigned LEB128. */
-    public ByteWriter writeVarLong(long value) {
-        int offset = reserve(getVarLongLength(value));
-        byte[] bytes = array;
-        for (; (value & ~0x7FL) != 0; value >>>= 7) {
-            bytes[offset++] = (byte) (value | 0x80);
-        }
-        bytes[offset] = (byte) value;
+    /** Writes the byteCount least significant bytes of value, from 0 to 8. */
+    public ByteWriter writeLowBytes(long value, int byteCount) {
+        writeLong(value << (Long.SIZE - Byte.SIZE * byteCount));
+        length -= Long.BYTES - byteCount;
         return this;
     }
 
-    private static int getVarLongLength(long value) {
-        return (Long.SIZE + 6 - Long.numberOfLeadingZeros(value | 1)) / 7;
+    /** Writes value as unsigned LEB128. */
+    public ByteWriter writeVarLong(long value) {
+        int offset = reserve(Bytes.getVarLongLength(value));
+        var _ = Bytes.putVarLong(array, offset, value);
+        return this;
     }
 
     /** Writes a non-negative value as unsigned LEB128. */
@@ -131,6 +130,14 @@ public final class ByteWriter {
     public ByteWriter writeBytes(byte[] source, int sourceOffset, int byteCount) {
         int offset = reserve(byteCount);
         System.arraycopy(source, sourceOffset, array, offset, byteCount);
+        return this;
+    }
+
+    /** Like {@link #writeBytes}, and faster for a few bytes. */
+    public ByteWriter writeShortBytes(byte[] source, int sourceOffset, int byteCount) {
+        int offset = reserve(byteCount + Bytes.SHORT_COPY_BYTES);
+        Bytes.copyShort(source, sourceOffset, array, offset, byteCount);
+        length = offset + byteCount;
         return this;
     }
 
@@ -151,15 +158,8 @@ public final class ByteWriter {
     /** Ends the field that {@link #beginSizedBytes} started at fieldOffset, and returns its content length. */
     public int endSizedBytes(int fieldOffset) {
         int contentLength = length - fieldOffset - 1;
-        int extraPrefixLength = getVarLongLength(contentLength) - 1;
-        if (extraPrefixLength > 0) {
-            reserve(extraPrefixLength);
-            System.arraycopy(array, fieldOffset + 1, array, fieldOffset + 1 + extraPrefixLength, contentLength);
-        }
-        int end = length;
-        length = fieldOffset;
-        writeVarInt(contentLength);
-        length = end;
+        int end = reserve(Bytes.getVarLongLength(contentLength) - 1);
+        length = Bytes.prefixLength(array, fieldOffset, end);
         return contentLength;
     }
 

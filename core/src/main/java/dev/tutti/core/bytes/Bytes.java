@@ -11,9 +11,14 @@ import java.util.zip.CRC32C;
 public final class Bytes {
     public static final byte[] EMPTY = new byte[0];
 
+    /** See {@link #copyShort}. */
+    public static final int SHORT_COPY_BYTES = 2 * Long.BYTES;
+
     private static final VarHandle SHORT = MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle NATIVE_LONG =
+            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
     private static final Hasher64 HASHER = Hashing.xxh3_64();
 
     private Bytes() {}
@@ -83,6 +88,44 @@ public final class Bytes {
 
     public static void putLong(byte[] array, int offset, long value) {
         LONG.set(array, offset, value);
+    }
+
+    /** Writes value as unsigned LEB128, and returns the offset after it. */
+    public static int putVarLong(byte[] array, int offset, long value) {
+        for (; (value & ~0x7FL) != 0; value >>>= 7) {
+            array[offset++] = (byte) (value | 0x80);
+        }
+        array[offset] = (byte) value;
+        return offset + 1;
+    }
+
+    static int getVarLongLength(long value) {
+        return (Long.SIZE + 6 - Long.numberOfLeadingZeros(value | 1)) / 7;
+    }
+
+    /**
+     * Writes the length of array[fieldOffset + 1, end) as a varint at fieldOffset, and moves those bytes if that takes more
+     * than one. Returns their new end.
+     */
+    public static int prefixLength(byte[] array, int fieldOffset, int end) {
+        int length = end - fieldOffset - 1;
+        if (length < 0x80) {
+            array[fieldOffset] = (byte) length;
+            return end;
+        }
+        System.arraycopy(array, fieldOffset + 1, array, fieldOffset + getVarLongLength(length), length);
+        return putVarLong(array, fieldOffset, length) + length;
+    }
+
+    /** Like {@link System#arraycopy}, and faster for a few bytes. It may overwrite {@link #SHORT_COPY_BYTES} of target. */
+    public static void copyShort(byte[] source, int sourceOffset, byte[] target, int targetOffset, int length) {
+        if (length > SHORT_COPY_BYTES || source.length - sourceOffset < SHORT_COPY_BYTES) {
+            System.arraycopy(source, sourceOffset, target, targetOffset, length);
+        } else {
+            NATIVE_LONG.set(target, targetOffset, (long) NATIVE_LONG.get(source, sourceOffset));
+            NATIVE_LONG.set(
+                    target, targetOffset + Long.BYTES, (long) NATIVE_LONG.get(source, sourceOffset + Long.BYTES));
+        }
     }
 
     /** Returns the 64-bit XXH3 hash. Wire and file formats depend on its values. */

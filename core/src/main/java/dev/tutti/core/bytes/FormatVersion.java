@@ -7,7 +7,7 @@ public enum FormatVersion {
     CLUSTER_FILE(1, 1),
     /** A shard's manifest, and the log that it describes. */
     SHARD_MANIFEST(1, 2),
-    SORTED_FILE(1, 2),
+    SORTED_FILE(1, 3),
     SNAPSHOT(1, 2),
     SNAPSHOT_PART(1, 1),
     DISK_MARKER(1, 1);

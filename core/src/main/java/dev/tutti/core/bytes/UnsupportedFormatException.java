@@ -11,4 +11,9 @@ public final class UnsupportedFormatException extends IOException {
         super(file + " has format version " + formatVersion + ", but this version of Tutti reads only "
                 + supportedVersion);
     }
+
+    /** @param property a name and its value */
+    public UnsupportedFormatException(Path file, String property) {
+        super(file + " has " + property + ", which only a later version of Tutti reads");
+    }
 }

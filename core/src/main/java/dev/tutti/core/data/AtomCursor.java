@@ -292,8 +292,18 @@ public final class AtomCursor {
     }
 
     /** Returns where the atom's times are, which is in an earlier atom if it shares them. */
-    int timesOffset() {
+    public int timesOffset() {
         return timesOffset;
+    }
+
+    /** Returns whether the atom stores its times, rather than sharing those of its predecessor. */
+    public boolean hasOwnTimes() {
+        return (flags() & Atoms.HAS_TIMES) != 0;
+    }
+
+    /** Returns the atom's first byte. */
+    public int flags() {
+        return array[startOffset] & 0xFF;
     }
 
     /** Returns whether the atom is neither a tombstone nor expired at nowSeconds. */

@@ -57,12 +57,12 @@ final class LinkStore {
         }
     }
 
-    TableFilter createFilter(String partName, SavedView view, List<ScanRequest> scans, long randomId) {
-        return new TableFilter(fileSystem, directory.resolve(partName), view, scans, randomId);
+    TableFilter createFilter(String partName, SavedView view, List<ScanRequest> scans, ViewFileWriter writer) {
+        return new TableFilter(fileSystem, directory.resolve(partName), view, scans, writer);
     }
 
-    ViewFileWriter createWriter(String partName, SavedView view, long randomId) {
-        return new ViewFileWriter(fileSystem, directory.resolve(partName), view, randomId);
+    ViewFileWriter createWriter(String partName, SavedView view, long randomId, boolean writesCompactFiles) {
+        return new ViewFileWriter(fileSystem, directory.resolve(partName), view, randomId, writesCompactFiles);
     }
 
     void replaceView(String partName, SavedView view) throws IOException {

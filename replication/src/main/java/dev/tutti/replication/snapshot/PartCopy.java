@@ -56,6 +56,7 @@ final class PartCopy implements Closeable {
     private long copiedBytes;
     private boolean isComplete;
     private @Nullable FileSummary damagedSource;
+    private boolean hasFoundCorruptFooter;
 
     PartCopy(
             FileSystem fileSystem,
@@ -109,6 +110,7 @@ final class PartCopy implements Closeable {
             copyFileSlice(savedView, name, partialFile);
         } catch (MalformedDataException e) {
             damagedSource = source == null ? null : source.getSummary();
+            hasFoundCorruptFooter = source == null;
             throw new SnapshotException("file " + links.getPath(partName, name) + " is damaged: " + e.getMessage());
         }
     }
@@ -177,6 +179,11 @@ final class PartCopy implements Closeable {
     /** Describes the node's own file in which this copy has found a corrupt block, if any. */
     Optional<FileSummary> findDamagedSource() {
         return Optional.ofNullable(damagedSource);
+    }
+
+    /** Returns whether one of the node's own files is too corrupt to be opened again. */
+    boolean hasFoundCorruptFooter() {
+        return hasFoundCorruptFooter;
     }
 
     CopyProgress getProgress() {

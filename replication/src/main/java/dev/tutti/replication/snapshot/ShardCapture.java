@@ -1,6 +1,7 @@
 package dev.tutti.replication.snapshot;
 
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.memory.MemoryPool;
 import dev.tutti.core.runtime.BackgroundScheduler.JobKind;
 import dev.tutti.core.runtime.EventLoop;
@@ -98,11 +99,18 @@ final class ShardCapture {
         var cut = new ConsistentCut(shard, selection, request.tables());
         long timeoutNanos = Math.min(attemptCount * SUSPENSION_TIMEOUT_STEP_NANOS, MAX_SUSPENSION_TIMEOUT_NANOS);
         return shard.storageMaintenance().flush().thenCompose(_ -> linkFiles(1)).thenCompose(view -> {
-            ViewFileWriter writer =
-                    links.createWriter(partName, view, shard.loop().getRandom().nextLong());
+            ViewFileWriter writer = createWriter(view);
             return replaceView(cut.addRecentWrites(view, writer, timeoutNanos), writer)
                     .exceptionallyCompose(failure -> retryCapture(attemptCount, Futures.unwrap(failure)));
         });
+    }
+
+    private ViewFileWriter createWriter(SavedView view) {
+        return links.createWriter(
+                partName,
+                view,
+                shard.loop().getRandom().nextLong(),
+                shard.metadata().refresh().isEnabled(ClusterFeature.COMPACT_FILES));
     }
 
     private CompletableFuture<SavedView> retryCapture(int attemptCount, Throwable failure) {
@@ -133,8 +141,7 @@ final class ShardCapture {
     /** Replaces the linked files that hold other tables too, at the pace of the background scheduler. */
     private CompletableFuture<SavedView> excludeOtherTables(SavedView view) {
         EventLoop loop = shard.loop();
-        TableFilter filter =
-                links.createFilter(partName, view, scans, loop.getRandom().nextLong());
+        TableFilter filter = links.createFilter(partName, view, scans, createWriter(view));
         CompletableFuture<SavedView> filtered = loop.submitBlocking(WorkClass.BACKGROUND, filter::openFiles)
                 .thenCompose(memoryBytes -> loop.getMemory()
                         .callReserved(

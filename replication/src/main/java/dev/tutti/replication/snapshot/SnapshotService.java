@@ -30,7 +30,9 @@ import dev.tutti.replication.snapshot.SnapshotProtocol.Source;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Table;
 import dev.tutti.replication.transfer.LocalScan;
 import dev.tutti.replication.transfer.Purpose;
+import dev.tutti.storage.ScanRequest;
 import dev.tutti.storage.file.FileSummary;
+import dev.tutti.storage.rows.KeySelection;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -220,7 +222,12 @@ public final class SnapshotService {
                         .thenApply(hasMore ->
                                 hasMore && shard.getMonotonicNanos() - startNanos < SnapshotProtocol.STEP_NANOS));
         return step.handle((_, _) -> copy)
-                .thenRun(() -> copy.findDamagedSource().ifPresent(file -> startDamageScan(shard, file)))
+                .thenRun(() -> {
+                    copy.findDamagedSource().ifPresent(file -> startDamageScan(shard, file));
+                    if (copy.hasFoundCorruptFooter()) {
+                        startFooterRepair(shard);
+                    }
+                })
                 .thenCompose(_ -> shard.loop().submitBlocking(WorkClass.BACKGROUND, () -> {
                     copy.close();
                     return copy.getProgress();
@@ -241,6 +248,24 @@ public final class SnapshotService {
                         BitSet.valueOf(file.rangeBits()),
                         Purpose.REPAIR)
                 .whenComplete((_, _) -> scanningLoops.remove(shard.loop()));
+    }
+
+    /** The shard still has the footer in memory, so it rewrites the file without a rebuild. */
+    private void startFooterRepair(ShardContext shard) {
+        if (!scanningLoops.add(shard.loop())) {
+            return;
+        }
+        BitSet ranges = KeySelection.createAllRanges(shard.metadata().refresh().getRangeCount());
+        var _ = shard.transferStore()
+                .repairFooters(new ScanRequest(null, ranges, ScanRequest.ALL_HLC_TIMES, null))
+                .whenComplete((_, failure) -> {
+                    scanningLoops.remove(shard.loop());
+                    if (failure != null) {
+                        LOGGER.warn(
+                                "Cannot repair the file that a snapshot found corrupt: {}",
+                                Futures.unwrap(failure).toString());
+                    }
+                });
     }
 
     private CompletableFuture<SnapshotDirectory> openDirectory(String path) {

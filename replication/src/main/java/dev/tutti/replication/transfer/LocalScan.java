@@ -36,7 +36,10 @@ public final class LocalScan {
                                     context.settings().pageBytes());
                             return Futures.repeatWhile(
                                             context.loop(), () -> context.runBlocking(purpose, scan::readSlice))
-                                    .whenComplete((_, _) -> scan.scanner.close());
+
+                                    // Runs after the task in which storage reports the damage, so that the caller finds
+                                    // it.
+                                    .whenCompleteAsync((_, _) -> scan.scanner.close(), context.loop());
                         })
                 .thenCompose(_ -> context.transferStore().repairFooters(request));
     }

@@ -72,7 +72,7 @@ final class PartCopyTest {
 
     /** Writes a little over 5 MiB of incompressible rows. */
     private static SortedFile writeFile(FileStore store) throws IOException {
-        SortedFileWriter writer = store.createWriter(new FileOptions(4 << 10, false));
+        SortedFileWriter writer = store.createWriter(FileOptions.of(4 << 10, false));
         var random = new SplittableRandom(1);
         var value = new byte[1 << 10];
         for (int token = 0; token < 5 * MIB / value.length; token++) {

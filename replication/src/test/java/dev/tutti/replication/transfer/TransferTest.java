@@ -62,6 +62,7 @@ class TransferTest {
 
     private boolean sendsWholePartitions;
     private Duration receiverSliceDelay = Duration.ZERO;
+    private boolean isCompactionSuspended;
 
     TransferTest() {
         source.start();
@@ -370,6 +371,8 @@ class TransferTest {
 
     @Test
     void keepsSessionWhileShippedFileIsVerified() {
+        // A merge would replace the file that takes several slices to verify, and its remainder would be sent as rows.
+        isCompactionSuspended = true;
         minShippedBytes = 0;
         var random = new Random(1);
         for (int partition = 0; partition < 100; partition++) {
@@ -585,18 +588,36 @@ class TransferTest {
         writePartitions(sender, 11_000, index -> index >= 10_000);
     }
 
+    private BackgroundScheduler createScheduler(EventLoop loop) {
+        var immediate = new ImmediateBackgroundScheduler(loop);
+        return new BackgroundScheduler() {
+            @Override
+            public <T> CompletableFuture<T> runBlocking(JobKind kind, Callable<T> slice) {
+                return isCompactionSuspended && kind == JobKind.COMPACTION
+                        ? new CompletableFuture<>()
+                        : immediate.runBlocking(kind, slice);
+            }
+
+            @Override
+            public <T> CompletableFuture<T> runOnLoop(JobKind kind, Callable<T> slice) {
+                return immediate.runOnLoop(kind, slice);
+            }
+        };
+    }
+
     private TransferContext startShard(String address) {
         SimulatedMachine machine = simulation.addMachine(address);
         disks.add(machine.getDisk());
         SimulatedProcess process = machine.startProcess();
         EventLoop loop = process.getLoop(0);
-        var scheduler = new ImmediateBackgroundScheduler(loop);
+        BackgroundScheduler scheduler = createScheduler(loop);
         var settings = StorageSettings.createDefault(RANGE_COUNT, 64 << 20);
         var host = new NodeStorage.Host(loop, scheduler);
         StorageEngine storage = simulation
                 .await(new NodeStorage(Path.of("/data"), process.getFileSystem(), settings, host, List.of(host))
                         .open((old, _, _) -> old.states().getFirst()))
                 .getFirst();
+        storage.enableCompactFiles();
         var rpc = new Rpc(loop, process.getTransport(0));
         return new TransferContext(SETTINGS, loop, rpc, storage, scheduler, RANGE_COUNT, new TransferCounters());
     }

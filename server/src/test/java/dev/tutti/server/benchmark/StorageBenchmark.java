@@ -67,9 +67,10 @@ public final class StorageBenchmark implements ReadCallback, WriteCallback {
                     settings,
                     new NodeStorage.Host(logLoop, new ImmediateBackgroundScheduler(logLoop)),
                     List.of(new NodeStorage.Host(loop, new ImmediateBackgroundScheduler(loop))));
-            var benchmark = new StorageBenchmark(
-                    loop,
-                    storage.open((old, _, _) -> old.states().getFirst()).join().getFirst());
+            StorageEngine engine =
+                    storage.open((old, _, _) -> old.states().getFirst()).join().getFirst();
+            engine.enableCompactFiles();
+            var benchmark = new StorageBenchmark(loop, engine);
             benchmark.runPhase("preload", rows.getRowCount(), rows::createPreloadWrite);
             if (isOverwriting) {
                 benchmark.measureAmplification(rows, operationCount);

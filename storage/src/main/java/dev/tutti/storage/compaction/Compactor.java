@@ -44,15 +44,6 @@ public final class Compactor {
     /** A step that writes next to nothing ends once it has read this many files, so that their space returns. */
     private static final int MAX_READ_FILES_PER_STEP = 4;
 
-    /**
-     * Indexes take about 2.3% of the files. Before they outgrow their cache, which would cost a disk read per file, base files
-     * get blocks of twice the size, and so half the index entries.
-     */
-    private static final int MAX_FILE_BYTES_PER_INDEX_CACHE_BYTE = 24;
-
-    /** The indexes of fewer blocks are negligible. */
-    private static final long MIN_DOUBLED_BLOCK_COUNT = 4096;
-
     private static final long FLUSH_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private final StorageTasks tasks;
@@ -208,14 +199,9 @@ public final class Compactor {
         }
 
         private FileOptions chooseOptions(FileSet files) {
-            if (runId != LiveFile.BASE_RUN) {
-                return FileOptions.forNewerRun(settings);
-            }
-            boolean isIndexTooLarge = files.getSizeBytes()
-                    > Math.max(
-                            MAX_FILE_BYTES_PER_INDEX_CACHE_BYTE * settings.indexCacheBytes(),
-                            MIN_DOUBLED_BLOCK_COUNT * settings.blockBytes());
-            return new FileOptions(settings.blockBytes() * (isIndexTooLarge ? 2 : 1), false);
+            return runId == LiveFile.BASE_RUN
+                    ? FileOptions.forBaseRun(settings, files.getSizeBytes())
+                    : FileOptions.forNewerRun(settings);
         }
 
         private boolean isInput(LiveFile source) {

@@ -21,6 +21,7 @@ import dev.tutti.storage.WriteAdmission;
 import dev.tutti.storage.WriteCallback;
 import dev.tutti.storage.catalog.DamageTracker;
 import dev.tutti.storage.catalog.FileCatalog;
+import dev.tutti.storage.catalog.IndexLoader;
 import dev.tutti.storage.catalog.ManifestFile;
 import dev.tutti.storage.catalog.UnreadableFiles;
 import dev.tutti.storage.compaction.CompactionPlanner;
@@ -71,6 +72,7 @@ public final class LsmEngine implements StorageEngine {
     private final FileCatalog catalog;
     private final DamageTracker damage;
     private final UnreadableFiles unreadableFiles;
+    private final IndexLoader indexLoader;
     private final ReadService reads;
     private final MaxHlcTimeTable maxHlcTimes;
     private final ScanService scans;
@@ -112,6 +114,7 @@ public final class LsmEngine implements StorageEngine {
         catalog = new FileCatalog(
                 tasks, manifestFile, store, recovered.manifest(), recovered.files(), recovered.memtable());
         damage = new DamageTracker(catalog, rangeCount, recovered.manifest().damage());
+        indexLoader = new IndexLoader(tasks, catalog);
         unreadableFiles = new UnreadableFiles(
                 tasks, catalog, store, file -> space.getQuarantinedFiles().addFile(directory, file));
         reads = new ReadService(tasks, catalog, damage, store, settings);
@@ -146,6 +149,7 @@ public final class LsmEngine implements StorageEngine {
 
     private void runMaintenance() {
         tasks.requireSuccess(planner.runMaintenance().thenAccept(_ -> {
+            indexLoader.loadNewFiles();
             writes.onTick();
             reads.resizeCache();
             flushIfDiskIsFull();
@@ -398,6 +402,11 @@ public final class LsmEngine implements StorageEngine {
                                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(new IOException(
                                         "cannot rewrite a file with a corrupt footer: " + Futures.unwrap(failure),
                                         failure))));
+    }
+
+    @Override
+    public void enableCompactFiles() {
+        store.enableCompactFiles();
     }
 
     @Override

@@ -8,38 +8,31 @@ import dev.tutti.core.data.RowCursor;
 import dev.tutti.storage.rows.KeyHash;
 import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
-import net.jpountz.lz4.LZ4Compressor;
-import net.jpountz.lz4.LZ4Exception;
-import net.jpountz.lz4.LZ4Factory;
-import net.jpountz.lz4.LZ4SafeDecompressor;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The envelope of every block: {@code checksum (4), content length (4), content}. The content is LZ4-compressed if it
+ * The envelope of every block: {@code checksum (4), content length (4), content}. The content has the file's {@link Compression} if it
  * is stored in fewer bytes than its length. The checksum also covers the file's seed and the offset, so a block that the disk
  * wrote or read at the wrong position is detected.
  */
 final class BlockCodec {
     static final int HEADER_BYTES = 2 * Integer.BYTES;
 
-    private static final int MAX_COMPRESSION_RATIO = 255;
     private static final int SAMPLE_BYTES = 8 << 10;
-    private static final int MIN_SAVING_DIVISOR = 32;
-    private static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
-    private static final LZ4SafeDecompressor DECOMPRESSOR =
-            LZ4Factory.fastestInstance().safeDecompressor();
 
     private BlockCodec() {}
 
-    /** Appends the block that will lie at fileOffset to output, and returns its stored length. */
-    static int encode(ByteWriter content, boolean isCompressed, long seed, long fileOffset, ByteWriter output) {
+    /** Appends the block that will lie at fileOffset to output, and returns its stored length. A null compression is none. */
+    static int encode(
+            ByteWriter content, @Nullable Compression compression, long seed, long fileOffset, ByteWriter output) {
         int length = content.length();
-        int capacity = COMPRESSOR.maxCompressedLength(length);
+        int capacity = compression == null ? length : compression.computeMaxCompressedLength(length);
         int start = output.reserve(HEADER_BYTES + capacity);
         byte[] array = output.array();
-        int storedLength = isCompressed
-                ? COMPRESSOR.compress(content.array(), 0, length, array, start + HEADER_BYTES, capacity)
-                : length;
-        if (storedLength >= length) {
+        int storedLength = compression == null
+                ? length
+                : compression.compress(content.array(), 0, length, array, start + HEADER_BYTES);
+        if (compression == null || !compression.isWorthwhile(length, storedLength)) {
             storedLength = length;
             System.arraycopy(content.array(), 0, array, start + HEADER_BYTES, length);
         }
@@ -51,10 +44,11 @@ final class BlockCodec {
     }
 
     /** Returns whether a sample from the middle of the current row, which is large, gets noticeably smaller. */
-    static boolean isCompressible(RowCursor row) {
+    static boolean isCompressible(RowCursor row, Compression compression) {
         int length = Math.min(SAMPLE_BYTES, row.rowLength());
         int offset = row.rowOffset() + (row.rowLength() - length) / 2;
-        return COMPRESSOR.compress(row.array(), offset, length).length < length - length / MIN_SAVING_DIVISOR;
+        var target = new byte[compression.computeMaxCompressedLength(length)];
+        return compression.isWorthwhile(length, compression.compress(row.array(), offset, length, target, 0));
     }
 
     /**
@@ -75,9 +69,16 @@ final class BlockCodec {
      *
      * @throws MalformedDataException if the block is corrupt
      */
-    static void decode(byte[] array, int start, int blockLength, long seed, long fileOffset, ByteWriter content) {
+    static void decode(
+            byte[] array,
+            int start,
+            int blockLength,
+            Compression compression,
+            long seed,
+            long fileOffset,
+            ByteWriter content) {
         verify(array, start, blockLength, seed, fileOffset);
-        decodeVerified(array, start, blockLength, content);
+        decodeVerified(array, start, blockLength, compression, content);
     }
 
     /**
@@ -85,7 +86,8 @@ final class BlockCodec {
      *
      * @param sizeCheck receives the size of the content before that is allocated, and may throw
      */
-    static ByteReader decodeInPlace(byte[] block, long seed, long fileOffset, IntConsumer sizeCheck) {
+    static ByteReader decodeInPlace(
+            byte[] block, Compression compression, long seed, long fileOffset, IntConsumer sizeCheck) {
         verify(block, 0, block.length, seed, fileOffset);
         int length = getContentLength(block, 0);
         if (length == block.length - HEADER_BYTES) {
@@ -93,14 +95,15 @@ final class BlockCodec {
         }
         sizeCheck.accept(length);
         var content = new ByteWriter();
-        decodeVerified(block, 0, block.length, content);
+        decodeVerified(block, 0, block.length, compression, content);
         return new ByteReader(content.array(), 0, content.length());
     }
 
-    private static void decodeVerified(byte[] array, int start, int blockLength, ByteWriter content) {
+    private static void decodeVerified(
+            byte[] array, int start, int blockLength, Compression compression, ByteWriter content) {
         int length = getContentLength(array, start);
         int storedLength = blockLength - HEADER_BYTES;
-        if (length < storedLength || length > (long) storedLength * MAX_COMPRESSION_RATIO) {
+        if (length < storedLength || length > (long) storedLength * compression.getMaxRatio()) {
             throw new MalformedDataException("content length " + length + " in " + storedLength + " stored bytes");
         }
         content.clear().reserve(length);
@@ -108,12 +111,7 @@ final class BlockCodec {
             System.arraycopy(array, start + HEADER_BYTES, content.array(), 0, length);
             return;
         }
-        try {
-            content.truncate(
-                    DECOMPRESSOR.decompress(array, start + HEADER_BYTES, storedLength, content.array(), 0, length));
-        } catch (LZ4Exception e) {
-            throw new MalformedDataException("invalid LZ4 data", e);
-        }
+        content.truncate(compression.decompress(array, start + HEADER_BYTES, storedLength, content.array(), length));
     }
 
     /** @throws MalformedDataException if the checksum of the block in array[start, start + blockLength) is wrong */

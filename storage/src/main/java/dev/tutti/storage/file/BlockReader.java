@@ -22,6 +22,7 @@ final class BlockReader {
     private final @Nullable ReadPlan plan;
     private final MergeMemory memory;
     private final ByteWriter content = new ByteWriter();
+    private final ByteWriter decodedRows = new ByteWriter();
     private @Nullable DetachedValue detachedValue;
     private long contentFileId = NONE;
     private long contentOffset;
@@ -69,12 +70,19 @@ final class BlockReader {
     /** Returns a segment's index; if it is known to be damaged, one whose only block is the damaged one. */
     @Nullable
     BlockIndex readSegment(LiveFile source, int segment, boolean shouldCache) {
-        SortedFile file = source.file();
-        BlockIndex index = file.getCachedSegment(segment);
+        BlockIndex index = source.file().getCachedSegment(segment);
         if (index != null) {
             return maySearch(index) ? index : null;
         }
-        BlockIndex root = file.getRoot();
+        return readStoredSegment(source, segment, shouldCache);
+    }
+
+    /** Like {@link #readSegment}, but reads and verifies the index even if it is cached. */
+    @Nullable
+    BlockIndex readStoredSegment(LiveFile source, int segment, boolean shouldCache) {
+        SortedFile file = source.file();
+        BlockIndex index;
+        FullKeyIndex root = file.getRoot();
         if (source.isDamaged(root.getBlockOffset(segment))) {
             return root.copyEntry(segment);
         }
@@ -100,7 +108,7 @@ final class BlockReader {
         }
         var indexContent = new ByteWriter(length);
         // BlockIndex ignores the array's unused end.
-        return tryDecode(file, root, segment, start, indexContent) ? new BlockIndex(indexContent.array()) : null;
+        return tryDecode(file, root, segment, start, indexContent) ? BlockIndex.decode(indexContent.array()) : null;
     }
 
     /** Returns whether the entry's block was read ahead. */
@@ -231,7 +239,14 @@ final class BlockReader {
         if (!admitBlock(getContentLength(start, length))) {
             return false;
         }
-        BlockCodec.decode(stored.array(), start, length, file.getChecksumSeed(), index.getBlockOffset(entry), target);
+        BlockCodec.decode(
+                stored.array(),
+                start,
+                length,
+                file.getCompression(),
+                file.getChecksumSeed(),
+                index.getBlockOffset(entry),
+                target);
         return true;
     }
 
@@ -240,12 +255,17 @@ final class BlockReader {
         return mayProceed(blockBytes > MAX_LOOP_CONTENT_BYTES);
     }
 
+    /** Returns a cursor for this reader's data blocks. Only the rows that any such cursor opened last are valid. */
+    Section createSection() {
+        return new Section(decodedRows);
+    }
+
     MergeMemory getMemory() {
         return memory;
     }
 
     int getBufferBytes() {
-        return content.array().length + stored.array().length;
+        return content.array().length + decodedRows.array().length + stored.array().length;
     }
 
     long getBlockCount() {

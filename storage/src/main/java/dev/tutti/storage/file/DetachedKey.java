@@ -6,7 +6,7 @@ import dev.tutti.core.runtime.FileHandle;
 import dev.tutti.core.runtime.SalvagingReader;
 import java.io.IOException;
 
-/** The position and checksum of a long key of a {@link BlockIndex}, which stays in its file instead of the heap. */
+/** The position and checksum of a long key of a {@link FullKeyIndex}, which stays in its file instead of the heap. */
 record DetachedKey(long fileOffset, int length, int checksum) {
     /** Shorter keys are never detached. */
     static final int MIN_BYTES = 512;

@@ -21,25 +21,32 @@ public final class FilePartition implements RowChunks {
     /** A slice that is expected to take more blocks of one file from the disk is read on a thread. */
     private static final int MAX_PLANNED_BLOCK_COUNT = 8;
 
+    /** A read that passes its row limit is skipping deleted rows, of which there may be many. */
+    private static final int MIN_FURTHER_ROW_COUNT = 16;
+
     private final BlockReader reader;
     private final LiveFile source;
     private final PartitionKey key;
-    private final Section section = new Section();
+    private final Section section;
     private final boolean mightHaveHeader;
     private int segment;
     private BlockIndex index;
     private int entry;
-    private RowSlice slice = RowSlice.ALL;
+    private RowSlice slice = SliceIterator.WHOLE_PARTITION;
     private boolean isReversed;
-    private int rowLimit;
+    private int rowLimit = Integer.MAX_VALUE;
+
+    /** Whether the next chunk is in the current block. */
+    private boolean hasRemainingRows;
 
     private FilePartition(BlockReader reader, LiveFile source, PartitionKey key, int segment, BlockIndex index) {
         this.reader = reader;
+        section = reader.createSection();
         this.source = source;
         this.key = key;
         this.segment = segment;
         this.index = index;
-        mightHaveHeader = index.mightContain(FilterHashes.computeHeaderHash(KeyHash.compute(key)));
+        mightHaveHeader = index.mightHaveHeader(KeyHash.compute(key));
     }
 
     /** Opens partitions, one at a time, and keeps the buffers between them. Not thread-safe. */
@@ -59,7 +66,7 @@ public final class FilePartition implements RowChunks {
                 return null;
             }
             BlockIndex index = reader.readSegment(source, segment, true);
-            return index != null && index.mightContain(KeyHash.compute(key))
+            return index != null && index.mightHavePartition(KeyHash.compute(key))
                     ? new FilePartition(reader, source, key, segment, index)
                     : null;
         }
@@ -88,12 +95,7 @@ public final class FilePartition implements RowChunks {
         if (!source.file().getSummary().filtersRows() || !FilterHashes.isListable(rowKey.length)) {
             return true;
         }
-        if (!seekSegment(rowKey, 0)) {
-            return false;
-        }
-        long partitionHash = KeyHash.compute(key);
-        return index.mightContain(FilterHashes.computeRowHash(partitionHash, Bytes.computeHash(rowKey)))
-                || index.mightContain(FilterHashes.computeUnlistedRowsHash(partitionHash));
+        return seekSegment(rowKey, 0) && index.mightHaveRow(KeyHash.compute(key), Bytes.computeHash(rowKey));
     }
 
     /** Returns whether the index shows that the partition takes more than blockCount blocks. Call it before a seek. */
@@ -127,6 +129,12 @@ public final class FilePartition implements RowChunks {
 
     @Override
     public boolean nextChunk(RowCursor target) {
+        if (hasRemainingRows) {
+            section.openRemainingRows(
+                    target, slice, Math.max(MIN_FURTHER_ROW_COUNT, rowLimit), source.getDiscardedHlcTime(key));
+            hasRemainingRows = section.hasRemainingRows();
+            return true;
+        }
         if (!index.isContinued(entry, key)) {
             return false;
         }
@@ -202,6 +210,7 @@ public final class FilePartition implements RowChunks {
 
     private boolean loadChunk(RowCursor target) {
         target.reset(Bytes.EMPTY);
+        hasRemainingRows = false;
         ByteWriter content = reader.readData(source, segment, index, entry, entry);
         if (content == null) {
             planReadAhead(Objects.requireNonNull(reader.getPlan()));
@@ -209,10 +218,21 @@ public final class FilePartition implements RowChunks {
         }
         for (section.reset(content); section.next(); ) {
             if (section.hasKey(key)) {
-                section.openRows(target, source.getDiscardedHlcTime(key));
+                openRows(target);
                 break;
             }
         }
         return true;
+    }
+
+    private void openRows(RowCursor target) {
+        long discardedHlcTime = source.getDiscardedHlcTime(key);
+        if (isReversed) {
+            // The iteration ends at a row below the slice, and without one it would read the preceding block.
+            section.openRows(target, new RowSlice(Bytes.EMPTY, slice.end()), Integer.MAX_VALUE, discardedHlcTime);
+        } else {
+            section.openRows(target, slice, slice.isSingleRow() ? 1 : Math.max(1, rowLimit), discardedHlcTime);
+        }
+        hasRemainingRows = section.hasRemainingRows();
     }
 }

@@ -27,7 +27,7 @@ final class FileScan implements PartitionIterator {
     private final KeySelection selection;
     private final BlockReader reader;
     private final boolean cachesIndexes;
-    private final Section section = new Section();
+    private final Section section;
     private final RowCursor row = new RowCursor();
     private int segment = -1;
     private @Nullable BlockIndex index;
@@ -43,6 +43,7 @@ final class FileScan implements PartitionIterator {
 
     FileScan(LiveFile source, KeySelection selection, BlockReader reader, boolean cachesIndexes) {
         this.reader = reader;
+        section = reader.createSection();
         this.cachesIndexes = cachesIndexes;
         this.source = source;
         this.selection = selection;
@@ -54,7 +55,7 @@ final class FileScan implements PartitionIterator {
         while (peekSection(key)) {
             isSectionPending = false;
             if (section.hasSelectedToken(selection) && (key == null || !section.hasKey(key))) {
-                key = section.copyKey();
+                key = section.getKey();
                 discardedHlcTime = source.getDiscardedHlcTime(key);
                 if (selection.includes(key)
                         && discardedHlcTime < source.file().getSummary().maxHlcTime()) {
@@ -71,7 +72,7 @@ final class FileScan implements PartitionIterator {
         // The file has the partition, so its filter cannot exclude it.
         FilePartition partition =
                 new FilePartition.Opener(null, reader.getMemory()).open(source, Objects.requireNonNull(key));
-        return new SliceIterator(Objects.requireNonNull(partition), SliceIterator.HEADER, false);
+        return Objects.requireNonNull(partition).openSlice(SliceIterator.HEADER, false, Integer.MAX_VALUE);
     }
 
     @Override
@@ -157,7 +158,11 @@ final class FileScan implements PartitionIterator {
                 return false;
             }
             segmentLowerBound = root.getLowerBound(segment, file.getLowerBound());
-            index = reader.readSegment(source, segment, cachesIndexes);
+            // A long scan of all atoms, such as an audit, must find a corrupt index before a restart drops the cached
+            // copy.
+            index = !cachesIndexes && selection.includesAllHlcTimes()
+                    ? reader.readStoredSegment(source, segment, false)
+                    : reader.readSegment(source, segment, cachesIndexes);
             if (index == null) {
                 return false;
             }

@@ -13,13 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param tables in ascending order of id
  * @param maxBlockBytes the uncompressed size of the largest data block; 0 in files of format version 1
  * @param filtersRows whether the filters hold the row hashes of {@link FilterHashes}
+ * @param compressionId the ordinal of the data blocks' {@link Compression}. A reader refuses a file with an unknown one
  */
 public record FileSummary(
         byte[] rangeBits,
         @JsonProperty("maxStamp") long maxHlcTime,
         List<TableSummary> tables,
         int maxBlockBytes,
-        boolean filtersRows) {
+        boolean filtersRows,
+        int compressionId) {
     /**
      * Where a table's rows and tombstones are, and what the tombstones may delete in other files.
      *

@@ -108,9 +108,15 @@ final class FileSummaryBuilder {
         return maxHlcTime;
     }
 
-    FileSummary build(long maxHlcTime, int maxBlockBytes, boolean filtersRows) {
+    FileSummary build(long maxHlcTime, int maxBlockBytes, FileOptions options) {
         finishTable();
-        return new FileSummary(ranges.toByteArray(), maxHlcTime, tables, maxBlockBytes, filtersRows);
+        return new FileSummary(
+                ranges.toByteArray(),
+                maxHlcTime,
+                tables,
+                maxBlockBytes,
+                options.filtersRows(),
+                options.compression().ordinal());
     }
 
     private void finishTable() {

@@ -46,6 +46,10 @@ final class IndexCache {
         }
     }
 
+    boolean isHalfFull() {
+        return sizeBytes.get() >= capacityBytes / 2;
+    }
+
     long getSizeBytes() {
         return sizeBytes.get();
     }

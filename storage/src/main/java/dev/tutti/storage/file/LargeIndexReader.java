@@ -27,24 +27,24 @@ final class LargeIndexReader {
     }
 
     /** @throws MalformedDataException if the block is corrupt */
-    BlockIndex readIndex(BlockIndex.KeyLoader keyLoader) throws IOException {
+    FullKeyIndex readIndex(FullKeyIndex.KeyLoader keyLoader) throws IOException {
         int expectedChecksum = Bytes.getInt(readBytes(Integer.BYTES), 0);
         checksum.reset();
         // Index blocks are never compressed, so blockLength implies the content length.
         var _ = readBytes(Integer.BYTES);
-        byte[] header = readBytes(BlockIndex.HEADER_BYTES);
+        byte[] header = readBytes(FullKeyIndex.HEADER_BYTES);
         byte[] fixedPart = new ByteWriter()
                 .writeBytes(header)
-                .writeBytes(readBytes(BlockIndex.computeKeysStart(header) - header.length))
+                .writeBytes(readBytes(FullKeyIndex.computeKeysStart(header) - header.length))
                 .toByteArray();
-        var stored = new BlockIndex(fixedPart);
+        var stored = new FullKeyIndex(fixedPart);
         int keysLength = blockLength - position;
         var content = new ByteWriter().writeBytes(fixedPart);
         @Nullable DetachedKey[] detachedKeys = new DetachedKey[stored.getEntryCount()];
         for (int entry = 0; entry < detachedKeys.length; entry++) {
             int keyEnd = entry + 1 < detachedKeys.length ? stored.getKeyOffset(entry + 1) : keysLength;
             byte[] key = readBytes((long) keyEnd - stored.getKeyOffset(entry));
-            BlockIndex.setKeyOffset(content.array(), entry, content.length() - fixedPart.length);
+            FullKeyIndex.setKeyOffset(content.array(), entry, content.length() - fixedPart.length);
             if (key.length < DetachedKey.MIN_BYTES) {
                 content.writeBytes(key);
             } else {
@@ -57,8 +57,8 @@ final class LargeIndexReader {
             throw new MalformedDataException("checksum mismatch");
         }
         return Arrays.stream(detachedKeys).allMatch(Objects::isNull)
-                ? new BlockIndex(content.toByteArray())
-                : new BlockIndex(content.toByteArray(), detachedKeys, keyLoader);
+                ? new FullKeyIndex(content.toByteArray())
+                : new FullKeyIndex(content.toByteArray(), detachedKeys, keyLoader);
     }
 
     /** The length comes from bytes that are not verified yet. */

@@ -67,7 +67,7 @@ public final class MergeMemory {
             ByteWriter target) {
         var block = new LargeBlock(file, offset, length, describeDamage);
         ByteReader content = block.readContent();
-        var section = new Section();
+        var section = new Section(new ByteWriter(0));
         RowCursor row = findOnlyRow(content, section);
         AtomCursor largest = row == null ? null : findLargestValue(row);
         target.clear();
@@ -78,7 +78,7 @@ public final class MergeMemory {
         }
         ReadAllowance.checkBlock(target, content.remaining() - largest.valueLength());
         block.cell = largest.copyCell();
-        int rowsOffset = Section.writeStart(target, section.copyKey());
+        int rowsOffset = Section.writeStart(target, section.getKey());
         var writer = new RowListWriter(target);
         writer.beginRow(row);
         writer.markFragment();
@@ -100,7 +100,7 @@ public final class MergeMemory {
     private static @Nullable RowCursor findOnlyRow(ByteReader content, Section section) {
         section.reset(content.array(), content.position(), content.remaining());
         var row = new RowCursor();
-        if (section.next()) {
+        if (!section.isPacked() && section.next()) {
             section.openRows(row, LiveFile.NOTHING_DISCARDED);
         }
         return row.next() && row.rowOffset() + row.rowLength() == content.position() + content.remaining() ? row : null;
@@ -140,7 +140,7 @@ public final class MergeMemory {
         public AtomCursor loadAtom() {
             ByteReader content = equals(lastBlock) && lastContent != null ? lastContent : readContent();
             setLastBlock(null, null);
-            return findLargestValue(Objects.requireNonNull(findOnlyRow(content, new Section())));
+            return findLargestValue(Objects.requireNonNull(findOnlyRow(content, new Section(new ByteWriter(0)))));
         }
 
         /** Returns a new array each time, since the caller may still hold an atom of the previous one. */
@@ -152,6 +152,7 @@ public final class MergeMemory {
                 SalvagingReader.read(file.getHandle(), offset, stored, 0, length);
                 return BlockCodec.decodeInPlace(
                         stored,
+                        file.getCompression(),
                         file.getChecksumSeed(),
                         offset,
                         contentBytes -> ReadAllowance.checkBlock(MergeMemory.this, contentBytes));

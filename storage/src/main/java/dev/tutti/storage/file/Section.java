@@ -5,17 +5,28 @@ import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RowCursor;
+import dev.tutti.core.data.RowSlice;
 import dev.tutti.storage.rows.AtomFilter;
 import dev.tutti.storage.rows.KeySelection;
+import dev.tutti.storage.rows.SliceIterator;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A cursor over a data block, which is a sequence of sections: {@code partition key, length (4), row list}. A
- * section holds all of a partition's rows in that block.
+ * A cursor over a data block, which is a sequence of sections. A section holds all of a partition's rows in that block.
+ * In a <i>plain</i> block it is {@code partition key, length (4), row list}; any other block is a {@link PackedBlock}.
  */
 final class Section {
     private final ByteReader input = new ByteReader();
+    private final ByteWriter decodedRows;
+
+    /** Null while the block is plain. */
+    private @Nullable PackedBlock packed;
+
+    /** The current section's key, once it has been needed. */
+    private @Nullable PartitionKey key;
+
     private @Nullable AtomFilter discardFilter;
     private int tableId;
     private long token;
@@ -24,7 +35,12 @@ final class Section {
     private int rowsOffset;
     private int rowsLength;
 
-    /** Starts a section and returns the offset of its rows. */
+    /** @param decodedRows the buffer for the rows of a packed section */
+    Section(ByteWriter decodedRows) {
+        this.decodedRows = decodedRows;
+    }
+
+    /** Starts a plain section and returns the offset of its rows. */
     static int writeStart(ByteWriter block, PartitionKey key) {
         key.writeTo(block);
         return block.writeInt(0).length();
@@ -44,9 +60,23 @@ final class Section {
 
     void reset(byte[] array, int offset, int length) {
         input.reset(array, offset, length);
+        if (ContentMarker.isPresent(array, offset, length)) {
+            packed = packed == null ? new PackedBlock() : packed;
+            packed.reset(array, offset, length);
+        } else {
+            packed = null;
+        }
+    }
+
+    boolean isPacked() {
+        return packed != null;
     }
 
     boolean next() {
+        key = null;
+        if (packed != null) {
+            return packed.nextSection();
+        }
         if (!input.hasRemaining()) {
             return false;
         }
@@ -59,23 +89,62 @@ final class Section {
         return true;
     }
 
-    boolean hasKey(PartitionKey key) {
-        return token == key.token()
-                && tableId == key.tableId()
-                && Arrays.equals(input.array(), keyOffset, keyOffset + keyLength, key.bytes(), 0, key.bytes().length);
+    boolean hasKey(PartitionKey other) {
+        byte[] bytes = other.bytes();
+        if (packed != null) {
+            return packed.hasKey(other);
+        }
+        return token == other.token()
+                && tableId == other.tableId()
+                && Arrays.equals(input.array(), keyOffset, keyOffset + keyLength, bytes, 0, bytes.length);
     }
 
     boolean hasSelectedToken(KeySelection selection) {
-        return selection.includesToken(tableId, token);
+        return packed == null
+                ? selection.includesToken(tableId, token)
+                : selection.includesToken(packed.getTableId(), getKey().token());
     }
 
-    PartitionKey copyKey() {
-        return new PartitionKey(tableId, token, Arrays.copyOfRange(input.array(), keyOffset, keyOffset + keyLength));
+    PartitionKey getKey() {
+        if (key == null) {
+            key = packed == null
+                    ? new PartitionKey(
+                            tableId, token, Arrays.copyOfRange(input.array(), keyOffset, keyOffset + keyLength))
+                    : packed.copyKey();
+        }
+        return key;
     }
 
     /** Resets target to the rows, without the atoms at or below discardedHlcTime; see {@link LiveFile}. */
     void openRows(RowCursor target, long discardedHlcTime) {
-        target.reset(input.array(), rowsOffset, rowsLength);
+        openRows(target, SliceIterator.WHOLE_PARTITION, Integer.MAX_VALUE, discardedHlcTime);
+    }
+
+    /**
+     * Like {@link #openRows(RowCursor, long)}, but may omit the rows below slice. It may also leave to {@link
+     * #openRemainingRows} those that follow maxRowCount others, or the first row above slice.
+     */
+    void openRows(RowCursor target, RowSlice slice, int maxRowCount, long discardedHlcTime) {
+        if (packed == null) {
+            target.reset(input.array(), rowsOffset, rowsLength);
+            filterRows(target, discardedHlcTime);
+        } else {
+            packed.beginRows();
+            openRemainingRows(target, slice, maxRowCount, discardedHlcTime);
+        }
+    }
+
+    /** Valid after {@link #openRows}. */
+    boolean hasRemainingRows() {
+        return packed != null && packed.hasRemainingRows();
+    }
+
+    void openRemainingRows(RowCursor target, RowSlice slice, int maxRowCount, long discardedHlcTime) {
+        Objects.requireNonNull(packed).decodeRows(slice, maxRowCount, decodedRows.clear());
+        filterRows(target.reset(decodedRows.array(), 0, decodedRows.length()), discardedHlcTime);
+    }
+
+    private void filterRows(RowCursor target, long discardedHlcTime) {
         if (discardedHlcTime != LiveFile.NOTHING_DISCARDED) {
             if (discardFilter == null) {
                 discardFilter = new AtomFilter();

@@ -4,12 +4,14 @@ import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.bytes.Cbor;
 import dev.tutti.core.bytes.MalformedDataException;
+import dev.tutti.core.bytes.UnsupportedFormatException;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.Tokens;
 import dev.tutti.core.runtime.FileHandle;
 import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.core.runtime.SalvagingReader;
 import dev.tutti.storage.file.FileSummary.TableSummary;
+import dev.tutti.storage.rows.KeySelection;
 import dev.tutti.storage.rows.KeySpan;
 import java.io.IOException;
 import java.util.BitSet;
@@ -36,7 +38,8 @@ public final class SortedFile {
     private final FileHandle handle;
     private final FileSummary summary;
     private final BitSet ranges;
-    private final BlockIndex root;
+    private final Compression compression;
+    private final FullKeyIndex root;
     private final AtomicReferenceArray<@Nullable BlockIndex> segments;
 
     private SortedFile(FileStore store, long id, long sizeBytes, long version1Id, FileHandle handle)
@@ -55,7 +58,11 @@ public final class SortedFile {
         summary = Cbor.decode(readMetadataBlock(summaryOffset, trailer.summaryLength()), FileSummary.class);
         ranges = BitSet.valueOf(summary.rangeBits());
         rowBytes = summary.tables().stream().mapToLong(TableSummary::rowBytes).sum();
-        root = readIndex(summaryOffset - trailer.rootLength(), trailer.rootLength(), this::loadRootKey);
+        if (summary.compressionId() >= Compression.values().length) {
+            throw new UnsupportedFormatException(store.getPath(id), "compressionId=" + summary.compressionId());
+        }
+        compression = Compression.values()[summary.compressionId()];
+        root = (FullKeyIndex) readIndex(summaryOffset - trailer.rootLength(), trailer.rootLength(), this::loadRootKey);
         segments = new AtomicReferenceArray<>(root.getEntryCount());
     }
 
@@ -87,9 +94,9 @@ public final class SortedFile {
         }
     }
 
-    private BlockIndex readIndex(long offset, int length, BlockIndex.KeyLoader keyLoader) throws IOException {
+    private BlockIndex readIndex(long offset, int length, FullKeyIndex.KeyLoader keyLoader) throws IOException {
         return length < LargeIndexReader.MIN_BLOCK_BYTES
-                ? new BlockIndex(readMetadataBlock(offset, length))
+                ? BlockIndex.decode(readMetadataBlock(offset, length))
                 : new LargeIndexReader(this, offset, length).readIndex(keyLoader);
     }
 
@@ -118,7 +125,7 @@ public final class SortedFile {
     private byte[] readMetadataBlock(long offset, int length) throws IOException {
         byte[] stored = readBytes(offset, length);
         var content = new ByteWriter();
-        BlockCodec.decode(stored, 0, length, checksumSeed, offset, content);
+        BlockCodec.decode(stored, 0, length, Compression.LZ4, checksumSeed, offset, content);
         return content.toByteArray();
     }
 
@@ -144,6 +151,10 @@ public final class SortedFile {
     /** Returns the id that all copies of this file and no other file have; null in format version 1. */
     public @Nullable UUID getUniqueId() {
         return uniqueId;
+    }
+
+    Compression getCompression() {
+        return compression;
     }
 
     long getChecksumSeed() {
@@ -216,7 +227,7 @@ public final class SortedFile {
         return handle;
     }
 
-    BlockIndex getRoot() {
+    FullKeyIndex getRoot() {
         return root;
     }
 
@@ -236,6 +247,28 @@ public final class SortedFile {
 
     void cacheSegment(int segment, BlockIndex index) {
         store.getIndexCache().add(segments, segment, index);
+    }
+
+    /**
+     * Loads the indexes of the selected segments from startSegment on, up to maxCount of them, while the cache has room to
+     * spare. Returns the segment at which to continue, or -1 at the end. Blocks.
+     */
+    public int preloadSegments(KeySelection selection, int startSegment, int maxCount) {
+        int segment = startSegment;
+        for (int count = 0; count < maxCount; count++, segment++) {
+            segment = root.findSelected(segment, getLowerBound(), selection);
+            if (segment == root.getEntryCount() || store.getIndexCache().isHalfFull()) {
+                return -1;
+            }
+            if (segments.get(segment) == null && root.getBlockLength(segment) < LargeIndexReader.MIN_BLOCK_BYTES) {
+                try {
+                    cacheSegment(segment, readSegmentIndex(segment));
+                } catch (IOException | MalformedDataException _) {
+                    // The read or scan that needs the index reports the damage.
+                }
+            }
+        }
+        return segment;
     }
 
     /** Describes the loss of the entry's block, given the lower bound of the index's first block. */

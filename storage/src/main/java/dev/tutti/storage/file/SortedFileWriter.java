@@ -2,10 +2,12 @@ package dev.tutti.storage.file;
 
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Cbor;
+import dev.tutti.core.bytes.FormatVersion;
 import dev.tutti.core.bytes.MalformedDataException;
 import dev.tutti.core.data.AtomCursor;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RowCursor;
+import dev.tutti.storage.file.IndexEntry.Separator;
 import dev.tutti.storage.rows.KeyHash;
 import java.io.IOException;
 import java.util.UUID;
@@ -17,11 +19,7 @@ public final class SortedFileWriter {
     /** Larger unsynced writes delay the log's syncs. */
     private static final int SYNC_INTERVAL_BYTES = 1 << 20;
 
-    /** A segment has one data block per this many bytes of block size: 128 blocks of 4 KiB. */
-    private static final int BLOCK_BYTES_PER_SEGMENT_ENTRY = 32;
-
-    /** A segment also ends at this size of its keys, of which the writer holds three copies. */
-    private static final int MAX_SEGMENT_KEY_BYTES = 3 << 20;
+    private static final int PLAIN_FORMAT_VERSION = 2;
 
     /** A row of this many blocks' size is not copied into block. */
     private static final int MIN_UNBUFFERED_BLOCK_COUNT = 16;
@@ -34,28 +32,37 @@ public final class SortedFileWriter {
     private final UnfinishedFile output;
     private final UUID uniqueId;
     private final int blockBytes;
-    private final boolean filtersRows;
-    private final long[] sectionRowHashes = new long[FilterHashes.MAX_LISTED_ROW_COUNT];
+    private final boolean isCompact;
+    private final FileOptions options;
+    private final DataBlockEncoder encoder;
+    private final long[] sectionRowKeyHashes = new long[FilterHashes.MAX_LISTED_ROW_COUNT];
     private final ByteWriter unwritten = new ByteWriter();
     private final ByteWriter block = new ByteWriter();
     private final FileSummaryBuilder summary;
-    private final BlockIndexBuilder root = new BlockIndexBuilder();
-    private BlockIndexBuilder segment = new BlockIndexBuilder();
+    private final FullKeyIndexBuilder root = new FullKeyIndexBuilder();
+    private SegmentBuilder segment;
     private @Nullable WrittenRow writtenRow;
     private @Nullable PartitionKey lastKey;
     private long partitionHash;
     private int sectionRowCount;
     private int sectionRowsOffset;
     private int lastRowOffset;
+    private boolean hasLargeRow;
     private int maxBlockBytes;
     private long blockMaxHlcTime = Long.MIN_VALUE;
 
-    SortedFileWriter(FileStore store, long fileId, UUID uniqueId, FileOptions options) {
+    /** @param isCompact false for format version 2: plain blocks, LZ4 and {@link FullKeyIndex} */
+    SortedFileWriter(FileStore store, long fileId, UUID uniqueId, FileOptions requestedOptions, boolean isCompact) {
+        this.isCompact = isCompact;
+        options = isCompact
+                ? requestedOptions
+                : FileOptions.of(requestedOptions.blockBytes(), requestedOptions.filtersRows());
         this.uniqueId = uniqueId;
         this.store = store;
         this.fileId = fileId;
         blockBytes = options.blockBytes();
-        filtersRows = options.filtersRows();
+        encoder = new DataBlockEncoder(isCompact, options.compression(), Trailer.computeChecksumSeed(uniqueId));
+        segment = new SegmentBuilder(store.getSettings().blockBytes(), isCompact);
         output = new UnfinishedFile(store, fileId);
         summary = new FileSummaryBuilder(store.getSettings().rangeCount());
     }
@@ -69,7 +76,7 @@ public final class SortedFileWriter {
             if (previousKey != null) {
                 endSection();
                 if (isLarge || block.length() >= blockBytes || writtenRow != null) {
-                    finishBlock(previousKey, BlockIndex.PARTITION_END, BlockIndex.ROW_END, false);
+                    finishBlock(separatePartitions(previousKey, key), false);
                 }
             }
             lastKey = key;
@@ -77,17 +84,18 @@ public final class SortedFileWriter {
             beginSection(key, row);
         } else if (writtenRow != null) {
             endSection();
-            finishBlock(key, writtenRow.key(), writtenRow.lastColumnId(), false);
+            finishBlock(Separator.betweenRows(key, writtenRow.key(), writtenRow.lastColumnId(), row.copyKey()), false);
             beginSection(key, row);
         } else if (isLarge || block.length() - sectionRowsOffset >= blockBytes) {
             // Only a partition larger than a block is split, so a small one costs one read.
             endSection();
             var lastRow = new RowCursor().reset(block.array(), lastRowOffset, block.length() - lastRowOffset);
             lastRow.next();
-            finishBlock(key, lastRow.copyKey(), findLastColumn(lastRow), false);
+            finishBlock(Separator.betweenRows(key, lastRow.copyKey(), findLastColumn(lastRow), row.copyKey()), false);
             beginSection(key, row);
         }
-        if (filtersRows && row.isRegular() && FilterHashes.isListable(row.keyLength())) {
+        hasLargeRow |= isLarge;
+        if (options.filtersRows() && row.isRegular() && FilterHashes.isListable(row.keyLength())) {
             listRow(row);
         }
         blockMaxHlcTime = Math.max(blockMaxHlcTime, summary.addRow(row));
@@ -99,13 +107,17 @@ public final class SortedFileWriter {
         }
     }
 
+    private Separator separatePartitions(PartitionKey key, @Nullable PartitionKey nextKey) {
+        return isCompact ? Separator.betweenPartitions(key, nextKey) : Separator.afterPartition(key);
+    }
+
     /** Encodes the block of a single row at once, so that no copy of the row waits for the next one. */
     private void writeRowBlock(RowCursor row) throws IOException {
         long offset = getOffset();
         maxBlockBytes = Math.max(maxBlockBytes, block.length() + row.rowLength());
         Section.writeLength(block, sectionRowsOffset, row.rowLength());
-        if (BlockCodec.isCompressible(row)) {
-            appendBlock(block.writeBytes(row.array(), row.rowOffset(), row.rowLength()), true);
+        if (BlockCodec.isCompressible(row, options.compression())) {
+            encoder.encode(block.writeBytes(row.array(), row.rowOffset(), row.rowLength()), true, offset, unwritten);
         } else {
             BlockCodec.encodeStart(block, row, Trailer.computeChecksumSeed(uniqueId), offset, unwritten);
             if (unwritten.length() + row.rowLength() < SYNC_INTERVAL_BYTES) {
@@ -135,15 +147,15 @@ public final class SortedFileWriter {
         sectionRowsOffset = Section.writeStart(block, key);
         sectionRowCount = 0;
         partitionHash = KeyHash.compute(key);
-        segment.addFilterHash(partitionHash);
+        segment.addPartition(partitionHash);
         if (!firstRow.isRegular()) {
-            segment.addFilterHash(FilterHashes.computeHeaderHash(partitionHash));
+            segment.addHeader(partitionHash);
         }
     }
 
     private void listRow(RowCursor row) {
-        if (sectionRowCount < sectionRowHashes.length) {
-            sectionRowHashes[sectionRowCount] = FilterHashes.computeRowHash(partitionHash, row.computeKeyHash());
+        if (sectionRowCount < sectionRowKeyHashes.length) {
+            sectionRowKeyHashes[sectionRowCount] = row.computeKeyHash();
         }
         sectionRowCount++;
     }
@@ -152,34 +164,34 @@ public final class SortedFileWriter {
         if (writtenRow == null) {
             Section.writeEnd(block, sectionRowsOffset);
         }
-        if (sectionRowCount > sectionRowHashes.length) {
-            segment.addFilterHash(FilterHashes.computeUnlistedRowsHash(partitionHash));
+        if (sectionRowCount > sectionRowKeyHashes.length) {
+            segment.addUnlistedRows(partitionHash);
             return;
         }
         for (int index = 0; index < sectionRowCount; index++) {
-            segment.addFilterHash(sectionRowHashes[index]);
+            segment.addRow(partitionHash, sectionRowKeyHashes[index]);
         }
     }
 
-    private void finishBlock(PartitionKey key, byte[] rowKey, int columnId, boolean isLast) throws IOException {
-        if (writtenRow == null) {
-            segment.addEntry(key, rowKey, columnId, blockMaxHlcTime, getOffset(), appendBlock(block, true));
-        } else {
-            segment.addEntry(
-                    key, rowKey, columnId, blockMaxHlcTime, writtenRow.blockOffset(), writtenRow.blockLength());
-            writtenRow = null;
-        }
+    private void finishBlock(Separator separator, boolean isLast) throws IOException {
+        long offset = writtenRow == null ? getOffset() : writtenRow.blockOffset();
+        int length =
+                writtenRow == null ? encoder.encode(block, hasLargeRow, offset, unwritten) : writtenRow.blockLength();
+        segment.addEntry(new IndexEntry(separator, blockMaxHlcTime, offset, length));
+        writtenRow = null;
+        hasLargeRow = false;
         maxBlockBytes = Math.max(maxBlockBytes, block.length());
         block.clear();
         blockMaxHlcTime = Long.MIN_VALUE;
-        if (isLast
-                || segment.getKeyBytes() >= MAX_SEGMENT_KEY_BYTES
-                || segment.getEntryCount() >= store.getSettings().blockBytes() / BLOCK_BYTES_PER_SEGMENT_ENTRY) {
-            root.addEntry(
-                    key, rowKey, columnId, segment.getMaxHlcTime(), getOffset(), appendBlock(segment.build(), false));
-            // The segment's index ends with the same key.
+        if (isLast || segment.isFull()) {
+            root.addEntry(new IndexEntry(
+                    separator,
+                    segment.getMaxHlcTime(),
+                    getOffset(),
+                    appendBlock(segment.build(options.maxFilterShare()), null)));
+            // If the key is long, the segment's index ends with a copy of it.
             root.detachLastKey(getOffset());
-            segment = new BlockIndexBuilder();
+            segment = new SegmentBuilder(store.getSettings().blockBytes(), isCompact);
         }
         if (unwritten.length() >= SYNC_INTERVAL_BYTES && !isLast) {
             writeAndSync();
@@ -191,14 +203,14 @@ public final class SortedFileWriter {
         return output.getSizeBytes() + unwritten.length();
     }
 
-    private int appendBlock(ByteWriter content, boolean isCompressed) {
-        return BlockCodec.encode(content, isCompressed, Trailer.computeChecksumSeed(uniqueId), getOffset(), unwritten);
+    private int appendBlock(ByteWriter content, @Nullable Compression compression) {
+        return BlockCodec.encode(content, compression, Trailer.computeChecksumSeed(uniqueId), getOffset(), unwritten);
     }
 
     /** Returns the length of the root's block. Its checksum comes first, so detached keys are read back twice. */
     private int appendRoot() throws IOException {
         if (root.getDetachedBytes() == 0) {
-            return appendBlock(root.build(), false);
+            return appendBlock(root.build(), null);
         }
         writeUnwritten();
         int contentLength = Math.addExact(root.build().length(), root.getDetachedBytes());
@@ -233,13 +245,17 @@ public final class SortedFileWriter {
             return null;
         }
         endSection();
-        finishBlock(lastKey, BlockIndex.PARTITION_END, BlockIndex.ROW_END, true);
+        finishBlock(separatePartitions(lastKey, null), true);
         int rootLength = appendRoot();
         int summaryLength = appendBlock(
-                new ByteWriter()
-                        .writeBytes(Cbor.encode(summary.build(root.getMaxHlcTime(), maxBlockBytes, filtersRows))),
-                true);
-        new Trailer(uniqueId, rootLength, summaryLength).write(getOffset(), unwritten);
+                new ByteWriter().writeBytes(Cbor.encode(summary.build(root.getMaxHlcTime(), maxBlockBytes, options))),
+                Compression.LZ4);
+        new Trailer(
+                        uniqueId,
+                        isCompact ? FormatVersion.SORTED_FILE.getCurrent() : PLAIN_FORMAT_VERSION,
+                        rootLength,
+                        summaryLength)
+                .write(getOffset(), unwritten);
         writeAndSync();
         try {
             return output.finish();

@@ -30,7 +30,7 @@ final class WidePartitionLoader {
         for (LiveFile file : files) {
             FilePartition source = new FilePartition.Opener(null, memory).open(file, key);
             if (source != null) {
-                rows.addSource(new SliceIterator(source, SliceIterator.WHOLE_PARTITION, false));
+                rows.addSource(source.openSlice(SliceIterator.WHOLE_PARTITION, false, Integer.MAX_VALUE));
             }
         }
         var partition = new WidePartition(limits.getWideChunkBytes());

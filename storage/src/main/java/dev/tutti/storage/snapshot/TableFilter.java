@@ -35,14 +35,15 @@ public final class TableFilter implements Closeable {
      *
      * @param directory holds the files under their {@link SavedView#fileNames}, and gets the new ones
      * @param scans each names its tables
-     * @param randomId see {@link ViewFileWriter}
+     * @param writer writes to directory, and is closed with this filter
      */
-    public TableFilter(FileSystem fileSystem, Path directory, SavedView view, List<ScanRequest> scans, long randomId) {
+    public TableFilter(
+            FileSystem fileSystem, Path directory, SavedView view, List<ScanRequest> scans, ViewFileWriter writer) {
         this.fileSystem = fileSystem;
         this.directory = directory;
         this.view = view;
         this.scans = scans;
-        writer = new ViewFileWriter(fileSystem, directory, view, randomId);
+        this.writer = writer;
     }
 
     /** Finds the files to replace, and returns the bytes of memory that {@link #rewriteSlice} needs. */

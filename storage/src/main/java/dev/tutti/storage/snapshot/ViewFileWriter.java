@@ -27,8 +27,10 @@ public final class ViewFileWriter implements Closeable {
      *
      * @param directory holds the files under their {@link SavedView#fileNames}, and gets the new ones
      * @param randomId see {@link FileStore}
+     * @param writesCompactFiles see {@link FileStore#enableCompactFiles}
      */
-    public ViewFileWriter(FileSystem fileSystem, Path directory, SavedView view, long randomId) {
+    public ViewFileWriter(
+            FileSystem fileSystem, Path directory, SavedView view, long randomId, boolean writesCompactFiles) {
         this.fileSystem = fileSystem;
         this.directory = directory;
         settings = StorageSettings.createDefault(view.manifest().layout().rangeCount(), 0);
@@ -37,12 +39,15 @@ public final class ViewFileWriter implements Closeable {
                 .max()
                 .orElse(0);
         store = new FileStore(directory, fileSystem, settings, lastFileId, randomId);
+        if (writesCompactFiles) {
+            store.enableCompactFiles();
+        }
     }
 
     /** The rows of one file must ascend. */
     public void addRow(PartitionKey key, RowCursor row) throws IOException {
         if (writer == null) {
-            writer = store.createWriter(new FileOptions(settings.blockBytes(), false));
+            writer = store.createWriter(FileOptions.of(settings.blockBytes(), false));
         }
         writer.addRow(key, row);
     }

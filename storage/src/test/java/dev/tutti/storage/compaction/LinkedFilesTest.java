@@ -51,7 +51,7 @@ class LinkedFilesTest {
         rows.endRow();
         RowCursor row = new RowCursor().reset(rows.output().toByteArray());
         row.next();
-        SortedFileWriter writer = store.createWriter(new FileOptions(1024, false));
+        SortedFileWriter writer = store.createWriter(FileOptions.of(1024, false));
         writer.addRow(new PartitionKey(1, 0, new byte[1]), row);
         return writer.finish();
     }

@@ -19,7 +19,6 @@ import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.storage.snapshot.SavedView;
-import dev.tutti.testkit.junit.ExpectedFailure;
 import dev.tutti.testkit.simulation.SimulatedDisk;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,7 +27,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 
 /** One replica saves all ranges to its own disk, and restores them under other table names. */
@@ -99,25 +97,20 @@ class SnapshotCaptureTest {
                 .containsExactly(1, 2);
     }
 
-    /** The open bug of snapshots that README.md lists. The test asserts the correct behavior. */
-    @Nested
-    class SnapshotCaptureKnownIssuesTest {
-        @Test
-        @ExpectedFailure("repeated copy")
-        void repairsCorruptFooterThatTheCopyFinds() {
-            Capture capture = scenario.simulation.await(driver.startCapture());
-            scenario.converge();
-            SimulatedDisk disk = saver.getMachine().getDisk();
-            disk.listFiles().stream()
-                    .filter(file -> file.getFileName().toString().startsWith("data-"))
-                    .forEach(file -> disk.flipBit(file, disk.readFile(file).length - 1));
-            assertThatThrownBy(() -> driver.copyParts(capture)).hasMessageContaining("is damaged");
-            scenario.converge();
+    @Test
+    void repairsCorruptFooterThatTheCopyFinds() {
+        Capture capture = scenario.simulation.await(driver.startCapture());
+        scenario.converge();
+        SimulatedDisk disk = saver.getMachine().getDisk();
+        disk.listFiles().stream()
+                .filter(file -> file.getFileName().toString().startsWith("data-"))
+                .forEach(file -> disk.flipBit(file, disk.readFile(file).length - 1));
+        assertThatThrownBy(() -> driver.copyParts(capture)).hasMessageContaining("is damaged");
+        scenario.converge();
 
-            assertThatCode(() -> driver.copyParts(scenario.simulation.await(driver.startCapture())))
-                    .as("repeated copy")
-                    .doesNotThrowAnyException();
-        }
+        assertThatCode(() -> driver.copyParts(scenario.simulation.await(driver.startCapture())))
+                .as("repeated copy")
+                .doesNotThrowAnyException();
     }
 
     @Test

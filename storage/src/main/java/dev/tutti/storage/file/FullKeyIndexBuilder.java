@@ -9,8 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.LongArrayList;
 
-/** Writes the stored form of a {@link BlockIndex}. */
-final class BlockIndexBuilder {
+/** Writes the stored form of a {@link FullKeyIndex}. */
+final class FullKeyIndexBuilder {
     /** About 1% false positives. */
     private static final int FILTER_BITS_PER_HASH = 12;
 
@@ -30,27 +30,23 @@ final class BlockIndexBuilder {
         void appendBytes(byte[] source, int offset, int length) throws IOException;
     }
 
-    void addEntry(
-            PartitionKey lastKey,
-            byte[] lastRowKey,
-            int lastColumnId,
-            long blockMaxHlcTime,
-            long blockOffset,
-            int blockLength) {
+    void addEntry(IndexEntry entry) {
+        PartitionKey lastKey = entry.separator().key();
+        int lastColumnId = entry.separator().columnId();
         boolean hasColumn = lastColumnId != BlockIndex.ROW_END;
         entries.writeInt(lastKey.tableId())
                 .writeLong(lastKey.token())
-                .writeLong(blockMaxHlcTime)
-                .writeLong(blockOffset)
-                .writeInt(blockLength)
-                .writeInt(Math.addExact(keys.length(), detachedBytes) | (hasColumn ? BlockIndex.HAS_COLUMN : 0));
+                .writeLong(entry.maxHlcTime())
+                .writeLong(entry.blockOffset())
+                .writeInt(entry.blockLength())
+                .writeInt(Math.addExact(keys.length(), detachedBytes) | (hasColumn ? FullKeyIndex.HAS_COLUMN : 0));
         lastKeyStart = keys.length();
-        keys.writeSizedBytes(lastKey.bytes()).writeSizedBytes(lastRowKey);
+        keys.writeSizedBytes(lastKey.bytes()).writeSizedBytes(entry.separator().rowKey());
         if (hasColumn) {
             keys.writeVarInt(lastColumnId);
         }
         entryCount++;
-        maxHlcTime = Math.max(maxHlcTime, blockMaxHlcTime);
+        maxHlcTime = Math.max(maxHlcTime, entry.maxHlcTime());
     }
 
     /** Releases the last entry's key if it is long. The file has a copy of it that ends at copyEndOffset. */
@@ -66,10 +62,6 @@ final class BlockIndexBuilder {
 
     int getDetachedBytes() {
         return detachedBytes;
-    }
-
-    int getKeyBytes() {
-        return keys.length();
     }
 
     /** Passes the stored form to sink in pieces, and reads the detached keys from file. Blocks. */
@@ -89,10 +81,6 @@ final class BlockIndexBuilder {
         filterHashes.addLong(hash);
     }
 
-    int getEntryCount() {
-        return entryCount;
-    }
-
     long getMaxHlcTime() {
         return maxHlcTime;
     }
@@ -100,8 +88,8 @@ final class BlockIndexBuilder {
     /** Returns the stored form, less the detached keys. */
     ByteWriter build() {
         var words = new long[Math.ceilDiv(filterHashes.size() * FILTER_BITS_PER_HASH, Long.SIZE)];
-        filterHashes.forEachOrderedLong(
-                hash -> words[BlockIndex.selectFilterWord(hash, words.length)] |= BlockIndex.computeFilterBits(hash));
+        filterHashes.forEachOrderedLong(hash ->
+                words[FullKeyIndex.selectFilterWord(hash, words.length)] |= FullKeyIndex.computeFilterBits(hash));
         var content = new ByteWriter().writeInt(entryCount).writeInt(words.length);
         content.writeBytes(entries.array(), 0, entries.length());
         for (long word : words) {

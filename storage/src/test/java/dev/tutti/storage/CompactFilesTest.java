@@ -1,0 +1,108 @@
+package dev.tutti.storage;
+
+import static dev.tutti.storage.TestMutations.createInsert;
+import static dev.tutti.storage.TestMutations.createKey;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.PartitionKey;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The change from format version 2 to 3, and the loading of indexes. */
+class CompactFilesTest {
+    private static final int PARTITION_COUNT = 300;
+    private static final int TRAILER_BYTES = 40;
+
+    @Test
+    void writesVersion2UntilCompactFilesAreEnabled() {
+        EngineFixture fixture = createVersion2Fixture(1);
+        fixture.await(fixture.engine.compact());
+        assertThat(listVersions(fixture)).containsOnly(2);
+        long version2Bytes = fixture.engine.getStatistics().fileBytes();
+
+        fixture.engine.enableCompactFiles();
+        fixture.await(fixture.engine.compact());
+
+        fixture.simulation.runFor(Duration.ofSeconds(1));
+        assertThat(listVersions(fixture)).containsOnly(3);
+        assertThat(fixture.engine.getStatistics().fileBytes()).isLessThan(version2Bytes);
+    }
+
+    @Test
+    void conversionLosesNothingToPowerLossAtAnyOperation() throws StorageException {
+        for (int operationCount = 0, completedCount = 0; completedCount < 3; operationCount++) {
+            EngineFixture fixture = createVersion2Fixture(operationCount);
+            SortedMap<PartitionKey, byte[]> expected = fixture.scanAll();
+            fixture.engine.enableCompactFiles();
+            fixture.machine.losePowerAfter(operationCount);
+            CompletableFuture<Void> compaction = fixture.engine.compact();
+            fixture.simulation.runUntil(() -> compaction.isDone() || !fixture.machine.isRunning());
+            completedCount += compaction.isDone() ? 1 : 0;
+
+            fixture.restartAfterPowerLoss();
+
+            assertThat(fixture.scanAll())
+                    .as("operationCount=%d", operationCount)
+                    .containsExactlyEntriesOf(expected);
+        }
+    }
+
+    @Test
+    void loadsAllIndexesAfterAStartWithoutBeingRead() {
+        var fixture = new EngineFixture(1, EngineFixture.createCachingSettings());
+        fixture.writeFile(createRows(0));
+        fixture.restartAfterPowerLoss();
+        long rootBytes = fixture.engine.getStatistics().indexBytes();
+
+        fixture.simulation.runFor(Duration.ofSeconds(1));
+
+        long loadedBytes = fixture.engine.getStatistics().indexBytes();
+        assertThat(loadedBytes).isGreaterThan(rootBytes);
+        IntStream.range(0, PARTITION_COUNT).forEach(partition -> fixture.readTimestamps(createKey(partition)));
+        assertThat(fixture.engine.getStatistics().indexBytes()).isEqualTo(loadedBytes);
+    }
+
+    @Test
+    void scannerFindsCorruptIndexOfWhichACopyIsLoaded() {
+        var fixture = new EngineFixture(1, EngineFixture.createCachingSettings());
+        fixture.writeFile(createRows(0));
+        fixture.simulation.runFor(Duration.ofSeconds(2));
+        Path file = fixture.listFiles("data-").getFirst();
+        byte[] content = fixture.disk.readFile(file);
+        int rootAndSummaryBytes = Bytes.getInt(content, content.length - 8) + Bytes.getInt(content, content.length - 4);
+
+        fixture.disk.flipBit(file, content.length - TRAILER_BYTES - rootAndSummaryBytes - 1);
+
+        assertThatThrownBy(fixture::scanAll).isInstanceOf(StorageException.class);
+    }
+
+    private static EngineFixture createVersion2Fixture(long seed) {
+        var fixture = new EngineFixture(seed, EngineFixture.createManualFlushSettings());
+        fixture.writesCompactFiles = false;
+        fixture.restartAfterPowerLoss();
+        fixture.writeFile(createRows(0));
+        fixture.writeFile(createRows(1));
+        return fixture;
+    }
+
+    private static List<Mutation> createRows(int row) {
+        return IntStream.range(0, PARTITION_COUNT)
+                .mapToObj(partition -> createInsert(createKey(partition), row, partition))
+                .toList();
+    }
+
+    private static List<Integer> listVersions(EngineFixture fixture) {
+        return fixture.listFiles("data-").stream()
+                .map(fixture.disk::readFile)
+                .map(content -> Bytes.getInt(content, content.length - 3 * Integer.BYTES))
+                .toList();
+    }
+}
