@@ -8,7 +8,7 @@ import dev.tutti.server.api.AdminClient;
 import dev.tutti.server.api.AdminEndpoint;
 import dev.tutti.server.api.AdminException;
 import dev.tutti.server.api.ClusterStatus;
-import dev.tutti.server.api.Stall;
+import dev.tutti.server.stall.Stall;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;

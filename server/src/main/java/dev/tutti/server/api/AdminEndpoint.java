@@ -16,6 +16,7 @@ import dev.tutti.replication.snapshot.SnapshotProtocol.ProgressRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.RestoreProgress;
 import dev.tutti.replication.snapshot.SnapshotProtocol.RestoreRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Source;
+import dev.tutti.server.stall.Stall;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;

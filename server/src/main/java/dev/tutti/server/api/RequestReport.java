@@ -14,7 +14,7 @@ public record RequestReport(List<SlowRequest> slowRequests) {
      * @param statement the verb and table, without values
      * @param outcome OK or the CQL error code
      * @param token that of the only partition; null for a scan, for several partitions, and from an earlier release
-     * @param cause see {@link Stall.Cause}; null from an earlier release
+     * @param cause see {@link dev.tutti.server.stall.StallIndex#findCause}; null from an earlier release
      */
     public record SlowRequest(
             long timeMillis,

@@ -241,6 +241,8 @@ final class LoopThread {
     /** Waits for work and handles the sockets' input. Returns when the wait ended. */
     private long pollSockets() {
         long pollNanos = System.nanoTime();
+        // A task that was queued earlier keeps the poll from waiting, unless it has run already.
+        wakeupNanos = NO_TIME;
         long delayNanos = Long.MAX_VALUE;
         for (NettyEventLoop loop : loops) {
             delayNanos = Math.min(delayNanos, loop.getIoLoop().getTimerDelayNanos());
@@ -253,8 +255,7 @@ final class LoopThread {
         long startNanos = firstTaskNanos == NO_TIME ? System.nanoTime() : firstTaskNanos;
         long idleNanos = Math.min(delayNanos, startNanos - pollNanos);
         long foreignNanos = wakeupNanos;
-        if (foreignNanos != NO_TIME) {
-            wakeupNanos = NO_TIME;
+        if (foreignNanos != NO_TIME && !loops.isEmpty()) {
             idleNanos = Math.clamp(foreignNanos - pollNanos, 0, idleNanos);
         }
         stallDetector.recordWakeup(pollNanos + idleNanos, startNanos);

@@ -1,7 +1,6 @@
 package dev.tutti.server.stall;
 
-import dev.tutti.server.api.Stall;
-import dev.tutti.server.api.Stall.Cause;
+import dev.tutti.server.stall.Stall.Cause;
 import dev.tutti.server.stall.ThreadProbe.Counters;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -11,7 +10,7 @@ public final class StallDetector {
     public static final long THRESHOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     /** A stall is explained by how the counters have changed since a sample of at most about this age. */
-    private static final long SAMPLING_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long SAMPLING_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
     private final StallLog log;
     private final String threadName;

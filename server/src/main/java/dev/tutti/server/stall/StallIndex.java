@@ -1,7 +1,6 @@
 package dev.tutti.server.stall;
 
-import dev.tutti.server.api.Stall;
-import dev.tutti.server.api.Stall.Cause;
+import dev.tutti.server.stall.Stall.Cause;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.tutti.server.stall;
 
-import dev.tutti.server.api.Stall;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;

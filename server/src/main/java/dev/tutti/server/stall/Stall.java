@@ -1,4 +1,4 @@
-package dev.tutti.server.api;
+package dev.tutti.server.stall;
 
 import java.util.List;
 
