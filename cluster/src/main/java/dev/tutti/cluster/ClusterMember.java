@@ -1,5 +1,7 @@
 package dev.tutti.cluster;
 
+import dev.tutti.cluster.absence.ExclusionProposer;
+import dev.tutti.cluster.absence.InclusionProposer;
 import dev.tutti.cluster.admission.Activator;
 import dev.tutti.cluster.admission.AdmissionService;
 import dev.tutti.cluster.admission.BootstrapReportBatcher;
@@ -259,6 +261,8 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
         new MemberReporter(context, proposer, removals, dataLosses).runCheck();
         new Activator(context, proposer).start();
         new DepartureCompleter(context, proposer).start();
+        new ExclusionProposer(context, proposer, removals).start();
+        new InclusionProposer(context, proposer, removals).start();
         schemaChanges.start(!isNewDisk || localNode.isReplacement());
         context.log().addListener(this::handleMetadata);
         livenessTable.addStatusListener((nodeId, status) -> {
@@ -425,6 +429,11 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
     @Override
     public CompletableFuture<Boolean> confirmLatestEpoch(long epoch) {
         return Futures.callOn(context.loop(), () -> acceptor.confirmLatestEpoch(epoch));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> confirmExclusions(long epoch) {
+        return Futures.callOn(context.loop(), () -> acceptor.confirmExclusions(epoch));
     }
 
     @Override

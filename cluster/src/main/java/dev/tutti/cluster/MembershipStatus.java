@@ -21,6 +21,7 @@ import java.util.UUID;
  * @param clusterClockLagMicros the trusted wall time minus the time of HLC times and purging
  * @param isAcceptorFenced whether this node is an acceptor that may not vote until its peers have confirmed its disk
  * @param movingRangeCount the number of (keyspace, range) pairs that are moving
+ * @param excludedNodeCount the members that are excluded from the majorities of any range
  * @param pendingDataLosses those accepted through this node that the metadata does not record yet
  */
 public record MembershipStatus(
@@ -37,6 +38,7 @@ public record MembershipStatus(
         long clusterClockLagMicros,
         boolean isAcceptorFenced,
         int movingRangeCount,
+        int excludedNodeCount,
         List<Member> members,
         List<AcceptedDataLoss> pendingDataLosses) {
 
@@ -97,6 +99,10 @@ public record MembershipStatus(
                 time.getClusterClock().getLagMicros(),
                 isAcceptorFenced,
                 metadata.countRanges(ReplicaSet::isMoving),
+                (int) metadata.getKeyspaces().stream()
+                        .flatMapToInt(KeyspaceMetadata::streamExcludedNodeIds)
+                        .distinct()
+                        .count(),
                 members,
                 pendingDataLosses);
     }

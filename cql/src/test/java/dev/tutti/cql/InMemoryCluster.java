@@ -174,6 +174,11 @@ final class InMemoryCluster implements ClusterService, Liveness, SchemaChangeSer
     }
 
     @Override
+    public CompletableFuture<Boolean> confirmExclusions(long epoch) {
+        return confirmLatestEpoch(epoch);
+    }
+
+    @Override
     public CompletableFuture<Boolean> confirmLatestEpoch(long epoch) {
         return CompletableFuture.completedFuture(epoch == getMetadata().getEpoch());
     }

@@ -1,13 +1,9 @@
 package dev.tutti.simulator;
 
 import dev.tutti.cluster.change.SchemaChange;
-import dev.tutti.cluster.metadata.ClusterMetadata;
-import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.data.PartitionKey;
-import dev.tutti.core.data.Shards;
 import dev.tutti.replication.DataNode;
-import dev.tutti.replication.ShardContext;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.simulator.cluster.ReplicaInspector;
 import dev.tutti.simulator.cluster.SimulatedCluster;
@@ -130,22 +126,9 @@ final class RecoveryCheck {
     }
 
     private Optional<String> findReplicaWithoutVote() {
-        ClusterMetadata metadata = cluster.getLatestMetadata();
-        for (SimulatedNode node : cluster.getNodes()) {
-            for (int range = 0; range < metadata.getRangeCount(); range++) {
-                ShardContext shard = node.getDataNode().getShard(Shards.getShard(range, node.getShardCount()));
-                for (KeyspaceMetadata keyspace : metadata.getKeyspaces()) {
-                    if (keyspace.replicaSets()
-                                    .get(range)
-                                    .isMember(shard.cluster().getLocalNodeId())
-                            && !shard.eligibility().canVote(keyspace.id(), range)) {
-                        return Optional.of(
-                                "a replica cannot vote: range=" + range + " of " + keyspace.name() + " at " + node);
-                    }
-                }
-            }
-        }
-        return Optional.empty();
+        return cluster.getNodes().stream()
+                .flatMap(node -> cluster.findRangeWithoutVote(node).stream())
+                .findFirst();
     }
 
     private Optional<String> inspectReplicas(Function<ReplicaInspector, Optional<String>> inspection) {

@@ -25,6 +25,7 @@ public final class SeededRun {
     private static final Logger LOGGER = LoggerFactory.getLogger(SeededRun.class);
     private static final Duration INSPECTION_INTERVAL = Duration.ofMillis(500);
     private static final int RUNS_PER_LONG_STALL = 16;
+    private static final int RUNS_PER_OUTAGE_CHECK = 3;
     private static final int RUNS_PER_LARGE_RESPONSE_WORKLOAD = 4;
 
     /**
@@ -100,6 +101,7 @@ public final class SeededRun {
             transactions.start();
         }
 
+        simulation.runFor(faults.getStartDelay());
         // A scan finds damage early, so half of the runs go without.
         boolean inspectsReplicas = random.nextBoolean();
         for (int stepCount = random.nextInt(6, random.nextInt(10) == 0 ? 80 : 30); stepCount > 0; stepCount--) {
@@ -130,6 +132,13 @@ public final class SeededRun {
             transactions.requireRecovery();
         }
         recovery.requireWritesThroughEveryNode();
+        if (random.nextInt(RUNS_PER_OUTAGE_CHECK) == 0) {
+            recovery.requireConvergence();
+            workload.start();
+            faults.checkOutageAvailability();
+            workload.stop();
+            recovery.requireConvergence();
+        }
         recovery.requirePurge();
         if (faults.restoreBackup()) {
             workload.start();

@@ -33,6 +33,7 @@ class StatusPrinterTest {
             0,
             0,
             0,
+            0,
             List.of(),
             List.of(),
             List.of(),

@@ -93,7 +93,8 @@ record HolderSurvey(int nodeId, boolean isReplacement, Map<Integer, List<HeldRan
 
     private Holding judgePeer(
             ClusterMetadata metadata, NodeInfo peer, ReplicaSet replicas, int range, PeerRanges reported) {
-        if (peer.state() == NodeState.REMOVING || reported.rebuilding().get(range)) {
+        if (peer.state() == NodeState.REMOVING
+                || (reported.rebuilding().get(range) && !reported.held().get(range))) {
             return Holding.LOST;
         }
         boolean mayBeRebuilding = MemberHistory.of(metadata).mayBeRebuilding(peer, replicas);

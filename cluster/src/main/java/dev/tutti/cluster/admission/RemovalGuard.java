@@ -42,7 +42,7 @@ public final class RemovalGuard {
      *
      * @param epoch the shard's, by which it judged that
      * @param ranges those in which it is a current replica and has lost no acknowledged write
-     * @param rebuildingRanges those in which it has lost its data
+     * @param rebuildingRanges those in which it has lost its data. A covered peer may have given it back.
      */
     public record HeldRanges(int keyspaceId, long epoch, byte[] ranges, byte[] rebuildingRanges) {
         public HeldRanges {
@@ -122,17 +122,18 @@ public final class RemovalGuard {
                 .flatMap(replicas -> Arrays.stream(replicas.current()).boxed())
                 .distinct()
                 .filter(peerId -> peerId != nodeId && context.isAlive(peerId))
-                .map(peerId ->
-                        queryNode(metadata, peerId).thenAccept(report -> reportsByNodeId.put(peerId, report.held())))
+                .map(peerId -> listHeldRanges(metadata, peerId).thenAccept(held -> reportsByNodeId.put(peerId, held)))
                 .toList();
         return Futures.collect(queries).thenApply(_ -> new HolderSurvey(nodeId, isReplacement, reportsByNodeId));
     }
 
-    private CompletableFuture<Report> queryNode(ClusterMetadata metadata, int nodeId) {
+    /** Returns the reports of a member's shards, which may be this node. There is none if it does not answer. */
+    public CompletableFuture<List<HeldRanges>> listHeldRanges(ClusterMetadata metadata, int nodeId) {
         var query =
                 new Query(context.getClusterId(), metadata.requireNode(nodeId).diskId());
         return context.callMember(metadata, nodeId, LIST_HELD_RANGES, query, context.toNanos(QUERY_TIMEOUT_INTERVALS))
-                .exceptionally(_ -> new Report(List.of()));
+                .thenApply(Report::held)
+                .exceptionally(_ -> List.of());
     }
 
     /** A known risk fails before the proposal, since even a rejected one tells restarted acceptors not to wait for the node. */

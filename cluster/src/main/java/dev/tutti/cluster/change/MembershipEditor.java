@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
 /** Applies ring changes to a builder's members and bootstrap reports. {@link RingReconciler} derives the placement. */
@@ -41,6 +42,9 @@ record MembershipEditor(MetadataBuilder builder) {
                 removeNode(requireNode(nodeId), acceptsDataLoss);
             case RingChange.CancelMove(var nodeId) -> cancelMove(requireNode(nodeId));
             case RingChange.ReportBootstrapped(var nodeId, var ranges) -> recordBootstraps(nodeId, ranges);
+            case RingChange.ExcludeNodes(var nodeIds, var unreadyNodeIds) -> excludeNodes(nodeIds, unreadyNodeIds);
+            case RingChange.IncludeNode(var nodeId, var keyspaces) ->
+                keyspaces.forEach(ranges -> includeNode(nodeId, ranges));
             case RingChange.RefreshAcceptors _ -> {}
             case RingChange.ReportRebuilt(var diskId) -> setHistory(builder.history.withRebuiltDisk(diskId));
             case RingChange.RecordCertificate(var certificate) ->
@@ -277,6 +281,30 @@ record MembershipEditor(MetadataBuilder builder) {
                                 + requiredCount + "; start the other replicas, or use --replace");
             }
         }
+    }
+
+    private void excludeNodes(List<Integer> nodeIds, List<Integer> unreadyNodeIds) {
+        require(
+                builder.isEnabled(ClusterFeature.REPLICA_EXCLUSION),
+                INVALID,
+                "a member runs an earlier release; finish the upgrade first");
+        IntPredicate isDown = nodeId -> builder.isDown(requireNode(nodeId));
+        builder.keyspaces.replaceAll((_, keyspace) -> keyspace.withReplicaSets(keyspace.replicaSets()
+                .map(replicas -> replicas.withExcluded(
+                        isDown.and(nodeIds::contains),
+                        isDown.or(unreadyNodeIds::contains).negate(),
+                        builder.epoch))));
+    }
+
+    private void includeNode(int nodeId, RingChange.IncludedRanges included) {
+        RangeTable<Boolean> ranges =
+                RangeTable.generate(builder.identity.rangeCount(), BitSet.valueOf(included.ranges())::get);
+        builder.keyspaces.computeIfPresent(
+                included.keyspaceId(),
+                (_, keyspace) -> keyspace.withReplicaSets(keyspace.replicaSets()
+                        .combine(
+                                ranges,
+                                (replicas, isIncluded) -> isIncluded ? replicas.withIncluded(nodeId) : replicas)));
     }
 
     private void recordBootstraps(int nodeId, List<BootstrappedRange> ranges) {

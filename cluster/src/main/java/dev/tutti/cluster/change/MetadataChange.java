@@ -46,6 +46,8 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
     @JsonSubTypes.Type(RingChange.RecordDataLoss.class),
     @JsonSubTypes.Type(RingChange.ClearDataLosses.class),
     @JsonSubTypes.Type(RingChange.CancelMove.class),
+    @JsonSubTypes.Type(RingChange.ExcludeNodes.class),
+    @JsonSubTypes.Type(RingChange.IncludeNode.class),
     @JsonSubTypes.Type(RingChange.ReportBootstrapped.class),
     @JsonSubTypes.Type(RingChange.RefreshAcceptors.class)
 })

@@ -71,6 +71,18 @@ public sealed interface RingChange extends MetadataChange {
     @JsonTypeName("ReportFilled")
     record ReportBootstrapped(int nodeId, List<BootstrappedRange> ranges) implements RingChange {}
 
+    /**
+     * Excludes those of the nodes that are down from the majorities of their ranges. It skips the ranges in which they are
+     * no minority, and those with another member that is down or among unreadyNodeIds.
+     */
+    record ExcludeNodes(List<Integer> nodeIds, List<Integer> unreadyNodeIds) implements RingChange {}
+
+    /** @param ranges as by {@link java.util.BitSet#toByteArray} */
+    record IncludedRanges(int keyspaceId, byte[] ranges) {}
+
+    /** Ends the exclusion of a node from the ranges. That is always safe, since the node itself decides when it answers. */
+    record IncludeNode(int nodeId, List<IncludedRanges> keyspaces) implements RingChange {}
+
     /** Does nothing but start an epoch, each of which replaces the acceptors that are down. */
     record RefreshAcceptors() implements RingChange {}
 

@@ -2,6 +2,7 @@ package dev.tutti.cluster.metadata;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -21,6 +22,11 @@ public record KeyspaceMetadata(
                 .map(nodeIds -> Arrays.stream(nodeIds).boxed().toList())
                 .distinct()
                 .toList();
+    }
+
+    /** Returns the ids of the nodes that are excluded from any range, with repeats. */
+    public IntStream streamExcludedNodeIds() {
+        return replicaSets.streamValues().flatMapToInt(replicas -> Arrays.stream(replicas.excluded()));
     }
 
     public KeyspaceMetadata withReplication(Replication newReplication) {

@@ -1,5 +1,6 @@
 package dev.tutti.cluster.metadata;
 
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -31,16 +32,22 @@ public final class QuorumPolicy {
      */
     public static QuorumPolicy forRequests(ReplicaSet replicas, int factor, IntUnaryOperator requiredCount) {
         // As in Cassandra, a cluster with fewer nodes than the replication factor does not get smaller quorums.
-        var target = new Group(
-                replicas.createMask(replicas::isTarget),
-                requiredCount.applyAsInt(Math.max(factor, replicas.target().length)));
+        var target = createGroup(
+                replicas, replicas::isTarget, requiredCount.applyAsInt(Math.max(factor, replicas.target().length)));
         if (!replicas.isMoving()) {
             return new QuorumPolicy(target);
         }
         // The current replicas may be fewer than the factor, since the move may be what raises their count.
-        var current = new Group(
-                replicas.createMask(replicas::isCurrent), requiredCount.applyAsInt(replicas.current().length));
+        var current = createGroup(replicas, replicas::isCurrent, requiredCount.applyAsInt(replicas.current().length));
         return new QuorumPolicy(current, target);
+    }
+
+    /** An excluded replica counts only if one replica suffices, or if all are required. */
+    private static Group createGroup(ReplicaSet replicas, IntPredicate isInGroup, int requiredCount) {
+        int slotMask = replicas.createMask(isInGroup);
+        boolean countsExcluded = requiredCount == 1 || requiredCount >= Integer.bitCount(slotMask);
+        return new Group(
+                countsExcluded ? slotMask : slotMask & ~replicas.createMask(replicas::isExcluded), requiredCount);
     }
 
     /** Returns the policy whose quorums are the majorities of the current replicas, one of which has each QUORUM write. */

@@ -1,9 +1,12 @@
 package dev.tutti.cluster.metadata;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The replicas of one range of one keyspace. While the range moves, a request needs its consistency level both in
@@ -17,6 +20,9 @@ import java.util.stream.IntStream;
  * @param admissionEpochs per index of members, the epoch since which that node has been a member without a break and
  *     with the same disk; whatever the node stored for the range before that epoch is obsolete
  * @param pendingBootstrap the nodes of target that have yet to report the range bootstrapped at this version
+ * @param excluded the members that count toward no majority, since they were absent; see docs/internals/exclusion.md. A
+ *     change of them starts no version.
+ * @param exclusionEpoch the last epoch that added to excluded, or 0 while that is empty
  */
 public record ReplicaSet(
         int[] current,
@@ -24,7 +30,17 @@ public record ReplicaSet(
         long version,
         int[] members,
         long[] admissionEpochs,
-        @JsonProperty("unfilled") int[] pendingBootstrap) {
+        @JsonProperty("unfilled") int[] pendingBootstrap,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) int[] excluded,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long exclusionEpoch) {
+    private static final int[] NO_NODE_IDS = {};
+
+    /** With fewer replicas, the others are no majority without one. */
+    private static final int MIN_EXCLUDING_REPLICA_COUNT = 3;
+
+    public ReplicaSet {
+        excluded = Objects.requireNonNullElse(excluded, NO_NODE_IDS);
+    }
 
     /** Creates a set whose members were all admitted at version, and of which none has reported a bootstrap. */
     public static ReplicaSet of(int[] current, int[] target, long version) {
@@ -39,7 +55,7 @@ public record ReplicaSet(
         int[] pendingBootstrap = Arrays.stream(target)
                 .filter(nodeId -> isShrinking || !containsId(current, nodeId))
                 .toArray();
-        return new ReplicaSet(current, target, version, members, admissionEpochs, pendingBootstrap);
+        return new ReplicaSet(current, target, version, members, admissionEpochs, pendingBootstrap, NO_NODE_IDS, 0);
     }
 
     public boolean isMoving() {
@@ -56,6 +72,14 @@ public record ReplicaSet(
 
     public boolean isTarget(int nodeId) {
         return containsId(target, nodeId);
+    }
+
+    public boolean isExcluded(int nodeId) {
+        return containsId(excluded, nodeId);
+    }
+
+    public boolean hasExclusion() {
+        return excluded.length > 0;
     }
 
     public boolean needsBootstrap(int nodeId) {
@@ -83,7 +107,8 @@ public record ReplicaSet(
     }
 
     /**
-     * Returns the next version of this set, with no bootstrap reported. Members that stay keep their admission epochs.
+     * Returns the next version of this set, with no bootstrap reported. Members that stay keep their admission epochs,
+     * and their exclusion if they are still a minority.
      */
     public ReplicaSet advance(int[] newCurrent, int[] newTarget, long epoch) {
         ReplicaSet next = of(newCurrent, newTarget, epoch);
@@ -92,7 +117,8 @@ public record ReplicaSet(
                 next.admissionEpochs[i] = getAdmissionEpoch(next.members[i]);
             }
         }
-        return next;
+        int[] stillExcluded = Arrays.stream(excluded).filter(next::isMember).toArray();
+        return next.canExclude(stillExcluded) ? next.withExclusion(stillExcluded, exclusionEpoch) : next;
     }
 
     /** Returns the next version of this set after a member got an empty disk. */
@@ -111,7 +137,53 @@ public record ReplicaSet(
                 Arrays.stream(pendingBootstrap).filter(id -> id != nodeId).toArray();
         return remaining.length == 0
                 ? advance(target, target, completedVersion)
-                : new ReplicaSet(current, target, version, members, admissionEpochs, remaining);
+                : new ReplicaSet(
+                        current, target, version, members, admissionEpochs, remaining, excluded, exclusionEpoch);
+    }
+
+    /**
+     * Returns this set with its members among nodeIds excluded too. It is unchanged unless the excluded members are then
+     * a minority of both current and target, and all others satisfy isAvailable.
+     */
+    public ReplicaSet withExcluded(IntPredicate nodeIds, IntPredicate isAvailable, long epoch) {
+        int[] newExcluded =
+                Arrays.stream(members).filter(nodeIds.or(this::isExcluded)).toArray();
+        return newExcluded.length > excluded.length
+                        && canExclude(newExcluded)
+                        && Arrays.stream(members).allMatch(isAvailable.or(id -> containsId(newExcluded, id)))
+                ? withExclusion(newExcluded, epoch)
+                : this;
+    }
+
+    public ReplicaSet withIncluded(int nodeId) {
+        return withExclusion(Arrays.stream(excluded).filter(id -> id != nodeId).toArray(), exclusionEpoch);
+    }
+
+    private ReplicaSet withExclusion(int[] nodeIds, long epoch) {
+        return new ReplicaSet(
+                current,
+                target,
+                version,
+                members,
+                admissionEpochs,
+                pendingBootstrap,
+                nodeIds,
+                nodeIds.length == 0 ? 0 : epoch);
+    }
+
+    /** Returns whether the node is a member, and the others are a majority without it. */
+    public boolean canExclude(int nodeId) {
+        return isMember(nodeId) && canExclude(new int[] {nodeId});
+    }
+
+    private boolean canExclude(int[] nodeIds) {
+        return Stream.of(current, target)
+                .allMatch(group -> group.length >= MIN_EXCLUDING_REPLICA_COUNT
+                        && QuorumPolicy.isMajority(
+                                Arrays.stream(group)
+                                        .filter(id -> !containsId(nodeIds, id))
+                                        .count(),
+                                group.length));
     }
 
     private static boolean containsId(int[] nodeIds, int nodeId) {
@@ -125,7 +197,9 @@ public record ReplicaSet(
                 && Arrays.equals(current, that.current)
                 && Arrays.equals(target, that.target)
                 && Arrays.equals(admissionEpochs, that.admissionEpochs)
-                && Arrays.equals(pendingBootstrap, that.pendingBootstrap);
+                && Arrays.equals(pendingBootstrap, that.pendingBootstrap)
+                && Arrays.equals(excluded, that.excluded)
+                && exclusionEpoch == that.exclusionEpoch;
     }
 
     @Override
@@ -135,6 +209,7 @@ public record ReplicaSet(
 
     @Override
     public String toString() {
-        return Arrays.toString(current) + (isMoving() ? "->" + Arrays.toString(target) : "") + "@" + version;
+        return Arrays.toString(current) + (isMoving() ? "->" + Arrays.toString(target) : "") + "@" + version
+                + (hasExclusion() ? " without " + Arrays.toString(excluded) : "");
     }
 }

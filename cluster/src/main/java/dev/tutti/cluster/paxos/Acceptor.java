@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -136,6 +137,34 @@ public final class Acceptor {
 
     /** See {@link dev.tutti.cluster.ClusterService#confirmLatestEpoch}. */
     public CompletableFuture<Boolean> confirmLatestEpoch(long epoch) {
+        return confirmLatestEpoch(epoch, (_, responses) -> responses);
+    }
+
+    /** See {@link dev.tutti.cluster.ClusterService#confirmExclusions}. */
+    public CompletableFuture<Boolean> confirmExclusions(long epoch) {
+        return confirmLatestEpoch(epoch, this::selectReliableResponses);
+    }
+
+    /**
+     * A fenced acceptor may have an old disk that lacks a vote. That cannot mislead this node if both share a range,
+     * because only one of them has then lost data.
+     */
+    private List<VoteResponse> selectReliableResponses(ClusterMetadata base, List<VoteResponse> responses) {
+        int localId = context.localNodeId();
+        boolean haveAllResponded = base.getAcceptorIds().stream()
+                .allMatch(id -> id == localId || responses.stream().anyMatch(response -> response.acceptorId() == id));
+        return responses.stream()
+                .filter(response -> haveAllResponded
+                        || !response.isFenced()
+                        || base.countRanges(replicas ->
+                                        replicas.isCurrent(localId) && replicas.isCurrent(response.acceptorId()))
+                                > 0)
+                .toList();
+    }
+
+    /** @param responseSelector returns the responses that count as confirmations; any response can refute the epoch */
+    private CompletableFuture<Boolean> confirmLatestEpoch(
+            long epoch, BiFunction<ClusterMetadata, List<VoteResponse>, List<VoteResponse>> responseSelector) {
         ClusterMetadata base = context.getMetadata();
         if (base.getEpoch() != epoch || guard.mayLackLaterEpoch()) {
             return CompletableFuture.completedFuture(false);
@@ -144,7 +173,7 @@ public final class Acceptor {
             // A full disk keeps an entry pending indefinitely. Without a majority of saved copies it is not decided.
             boolean hasPendingEntry =
                     responses.stream().anyMatch(response -> response.vote().entry() != null);
-            List<Integer> confirmingIds = responses.stream()
+            List<Integer> confirmingIds = responseSelector.apply(base, responses).stream()
                     .filter(response -> !hasPendingEntry || (response.lacksSavedEntry() && !response.isFenced()))
                     .map(VoteResponse::acceptorId)
                     .toList();

@@ -13,6 +13,10 @@ public enum ClusterFeature {
 
     /** Sorted files have format version 3. Nodes ship them to each other. */
     COMPACT_FILES(5),
+    /** A member that is down is excluded from its ranges' majorities, and included again when it can answer. Pair
+     * watermarks are stored.
+     */
+    REPLICA_EXCLUSION(5),
 
     /** TRUNCATE, DROP, GRANT and ALTER are ordered by the client's timestamp. */
     STATEMENT_ORDERING(5),

@@ -16,6 +16,7 @@ import dev.tutti.replication.convergence.pull.PullResponder;
 import dev.tutti.replication.convergence.pull.PullScheduler;
 import dev.tutti.replication.convergence.pull.TransferProgress;
 import dev.tutti.replication.convergence.purge.PurgeRules;
+import dev.tutti.replication.convergence.recovery.CoverageTracker;
 import dev.tutti.replication.convergence.recovery.Discarder;
 import dev.tutti.replication.convergence.recovery.DiskMarkerChecks.UncheckedNode;
 import dev.tutti.replication.convergence.recovery.NodeDisk;
@@ -78,6 +79,7 @@ public final class Convergence {
     private final PartitionRepairer partitionRepairer;
     private final Discarder discarder;
     private final ReadinessTracker readiness;
+    private final CoverageTracker coverage;
     private final Auditor auditor;
     private final ProgressWaiters waiters;
     private final ResponderContext responderContext;
@@ -125,11 +127,12 @@ public final class Convergence {
         var pullFactory = new Pull.Factory(context, table, store);
         pulls = new PullScheduler(context, pullFactory, closedTimestampPublisher, purgeRules, this::requestProgress);
         discarder = new Discarder(context, table, store, closedTimestampPublisher, this::requestProgress);
-        partitionRepairer = new PartitionRepairer(context, table, pullFactory, discarder);
+        partitionRepairer = new PartitionRepairer(context, table, pullFactory, discarder, eligibility);
         readiness = new ReadinessTracker(context, table, store, rollbacks);
+        coverage = new CoverageTracker(context, table, eligibility);
         auditor = new Auditor(context, table, pullFactory);
         updater = new ReplicaUpdater(
-                context, table, closedTimestampPublisher, discarder, pulls, readiness, eligibility, waiters);
+                context, table, closedTimestampPublisher, discarder, pulls, readiness, coverage, eligibility, waiters);
         responderContext =
                 new ResponderContext(context, table, closedTimestampPublisher, purgeRules, rollbacks, eligibility);
         pullResponder = new PullResponder(responderContext);
@@ -207,6 +210,7 @@ public final class Convergence {
             context.requireSuccessUnlessClosed(store.saveReplicas(table));
         }
         readiness.onMetadataChanged();
+        coverage.onMetadataChanged();
         // A short transfer ends before the next tick.
         updateBootstrapProgress();
         requestProgress();
@@ -294,10 +298,12 @@ public final class Convergence {
      * partition that source exposed when this method was called, applied atomically. Either endpoint may be this one.
      * The future fails after a timeout at the latest.
      *
+     * @param epoch the one by which the read chose its quorum
      * @return the nanoseconds since source last started or began a rebuild; it may have lost what it exposed before
      */
-    public CompletableFuture<Long> repairPartition(Endpoint target, Endpoint source, int keyspaceId, PartitionKey key) {
-        return partitionRepairer.repairPartition(target, source, keyspaceId, key);
+    public CompletableFuture<Long> repairPartition(
+            Endpoint target, Endpoint source, int keyspaceId, PartitionKey key, long epoch) {
+        return partitionRepairer.repairPartition(target, source, keyspaceId, key, epoch);
     }
 
     /**
@@ -415,6 +421,7 @@ public final class Convergence {
         rackObservers.onTick();
         publishUncheckedNodes();
         rollbacks.startEpochConfirmationIfNeeded();
+        coverage.startConfirmationIfNeeded();
         waiters.completeWaiters();
         readiness.reportBootstraps();
         discarder.quarantineUnreadableFilesIfRebuilt();

@@ -7,6 +7,7 @@ import java.util.List;
  * A snapshot of one shard's convergence state. Counters start at zero when the node starts.
  *
  * @param rangeCount the (keyspace, range) units that the shard replicates
+ * @param uncoveredRangeCount those from which a peer is excluded, and in which this replica is not covered yet
  * @param minWatermarkMicros the lowest range watermark as a wall time, or the present if rangeCount is zero
  * @param watermarkLagMillis the age of minWatermarkMicros
  * @param laggingPeers the peers that hold watermarks, and so tombstone purging, back
@@ -15,6 +16,7 @@ import java.util.List;
  */
 public record ConvergenceStatus(
         int rangeCount,
+        int uncoveredRangeCount,
         long minWatermarkMicros,
         long watermarkLagMillis,
 

@@ -135,7 +135,7 @@ final class ProgressWaiters {
 
     /** A provisional replica waits for its confirmation only while that can come. */
     private boolean isAwaitingPeers(ReplicaState state) {
-        return state == ReplicaState.PROVISIONAL
+        return state.isProvisional()
                 ? table.getPeers().stream().allMatch(PeerShard::isReachable)
                 : state == ReplicaState.UNCONFIRMED || state.getPhase() == Phase.REBUILDING;
     }

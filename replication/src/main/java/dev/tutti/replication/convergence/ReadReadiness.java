@@ -5,7 +5,7 @@ public enum ReadReadiness {
     /** The replica has every write that it ever acknowledged. */
     READY,
     /**
-     * The replica restarted and has not pulled from every other replica, but the marker or a trusted attester speaks
+     * The replica restarted and has not pulled from every other replica, but the marker, a covered peer or a trusted attester speaks
      * for its disk. Use it only when the consistency level cannot be met otherwise.
      */
     PROVISIONAL,

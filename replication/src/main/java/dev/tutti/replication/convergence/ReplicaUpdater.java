@@ -1,6 +1,7 @@
 package dev.tutti.replication.convergence;
 
 import dev.tutti.replication.convergence.pull.PullScheduler;
+import dev.tutti.replication.convergence.recovery.CoverageTracker;
 import dev.tutti.replication.convergence.recovery.Discarder;
 import dev.tutti.replication.convergence.recovery.ReadinessTracker;
 import dev.tutti.replication.convergence.recovery.ReplicaEligibility;
@@ -28,6 +29,7 @@ final class ReplicaUpdater {
     private final Discarder discarder;
     private final PullScheduler pulls;
     private final ReadinessTracker readiness;
+    private final CoverageTracker coverage;
     private final ReplicaEligibility eligibility;
     private final ProgressWaiters waiters;
     private LagTally lag = new LagTally();
@@ -43,6 +45,7 @@ final class ReplicaUpdater {
             Discarder discarder,
             PullScheduler pulls,
             ReadinessTracker readiness,
+            CoverageTracker coverage,
             ReplicaEligibility eligibility,
             ProgressWaiters waiters) {
         this.context = context;
@@ -51,6 +54,7 @@ final class ReplicaUpdater {
         this.discarder = discarder;
         this.pulls = pulls;
         this.readiness = readiness;
+        this.coverage = coverage;
         this.eligibility = eligibility;
         this.waiters = waiters;
         table.getChangedReplicas().setListener(this::queueStep);
@@ -156,6 +160,7 @@ final class ReplicaUpdater {
             if (context.settings().isEnabled()) {
                 replica.requirePullsOncePerStall(stallThresholdMicros);
             }
+            coverage.updateReplica(replica);
             boolean isPending = replica.hasPendingWork() || readiness.needsBootstrap(replica);
             // Without peers no round changes the replica, and its watermark follows the closed timestamp.
             replica.setWaiting(isPending || replica.getLinks().isEmpty());

@@ -56,6 +56,9 @@ record StatusReporter(
         }
         return new ConvergenceStatus(
                 table.getReplicas().size(),
+                table.getKeyspaces().stream()
+                        .mapToInt(keyspace -> keyspace.countUncovered(table.getNodeId()))
+                        .sum(),
                 minWatermark == Convergence.NO_WATERMARK
                         ? minWatermark
                         : context.closedTimestampClock().toWallMicros(minWatermark),
@@ -161,6 +164,8 @@ record StatusReporter(
                         : "restarted, and the marker counts once the disk is checked by "
                                 + String.join(", ", markerChecks.listAwaitedAddresses())
                                 + " (stop a node whose start hangs)";
+            case REBUILD_PROVISIONAL ->
+                "rebuilt from the replicas that are not excluded, so they answer when a quorum needs them";
             case BOOTSTRAP_DISCARDING -> "discarding obsolete data before a fill";
             default ->
                 (replica.getLinks().isEmpty() ? "the only copy is lost, because " : "rebuilding, because ")

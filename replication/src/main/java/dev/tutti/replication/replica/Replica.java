@@ -122,6 +122,8 @@ public final class Replica {
                 && fence.epoch() >= shard.cluster().getRefusedEpoch()
                 && (fence.epoch() == metadata.getEpoch()
                         || (metadata.getReplicaSet(table.keyspaceId(), range).version() == fence.version()
+                                && !eligibility.refusesCoordinator(
+                                        metadata.getReplicaSet(table.keyspaceId(), range), fence.epoch())
                                 && table.modificationEpoch() <= fence.epoch()
                                 && shard.metadata().getRolesEpoch() <= fence.epoch()))) {
             return table;
@@ -266,7 +268,7 @@ public final class Replica {
                     request.hasFlag(ReplicaRead.ACCEPTS_PROVISIONAL)
                             ? ReplicaStatus.OK
                             : ReplicaStatus.PROVISIONAL_ONLY;
-                case NOT_READY -> ReplicaStatus.NOT_READY;
+                case NOT_READY -> judgeUnconfirmedRead(table.keyspaceId());
             };
             if (status == ReplicaStatus.NOT_READY && !hasWaitedForBootstrap) {
                 hasWaitedForBootstrap = true;
@@ -283,6 +285,17 @@ public final class Replica {
             }
             watermark = convergence.getRangeWatermark(table.keyspaceId(), range);
             return true;
+        }
+
+        /** The first request does not say whether its consistency level is ONE. The coordinator's last resort does. */
+        private ReplicaStatus judgeUnconfirmedRead(int keyspaceId) {
+            if (!eligibility.canReadAlone(keyspaceId, range)) {
+                return ReplicaStatus.NOT_READY;
+            }
+            if (!request.hasFlag(ReplicaRead.ACCEPTS_PROVISIONAL)) {
+                return ReplicaStatus.PROVISIONAL_ONLY;
+            }
+            return request.hasFlag(ReplicaRead.ACCEPTS_UNCONFIRMED) ? ReplicaStatus.OK : ReplicaStatus.NOT_READY;
         }
 
         /**

@@ -47,6 +47,12 @@ public record ReplicaRead(
     /** The replica reads nothing if it expects its summary to prove that its copy is that of another replica. */
     public static final int MAY_CONFIRM = 128;
 
+    /**
+     * With {@link #ACCEPTS_PROVISIONAL}: the consistency level is ONE, so a replica that can only read alone may answer. It is
+     * in a second byte of flags, which ends the message if it is not zero. Earlier releases ignore that byte.
+     */
+    public static final int ACCEPTS_UNCONFIRMED = 256;
+
     public ReplicaRead(
             ReadCommand command,
             @Nullable RangeScanScope rangeScan,
@@ -77,6 +83,9 @@ public record ReplicaRead(
         if (sourceSummary != null) {
             sourceSummary.writeTo(output);
         }
+        if (flags >>> Byte.SIZE != 0) {
+            output.writeByte(flags >>> Byte.SIZE);
+        }
     }
 
     public static ReplicaRead readFrom(ByteReader input) {
@@ -88,6 +97,7 @@ public record ReplicaRead(
         command = command.withColumns(command.unselectedColumnMask(), input.readVarInt());
         PartitionSummary sourceSummary =
                 (flags & MAY_CONFIRM) != 0 && input.readBoolean() ? PartitionSummary.readFrom(input) : null;
+        flags |= input.hasRemaining() ? input.readUnsignedByte() << Byte.SIZE : 0;
         return new ReplicaRead(
                 command, rangeScan, flags & ~HAS_LAST_KEY_COLUMN, expectedHash, expectedRows, sourceSummary);
     }

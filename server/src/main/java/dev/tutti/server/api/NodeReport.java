@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param repairLagMillis the age of minWatermarkMicros, among the ranges that are not new to the node
  * @param tombstoneCount tombstones on disk that are not purged yet
  * @param unreadyRangeCount ranges that the node has yet to confirm or rebuild
+ * @param uncoveredRangeCount ranges with an excluded peer in which the node may lack a write acknowledged at QUORUM
  * @param moves the bootstraps and rebuilds
  * @param catchUps the pulls of what the node missed during an absence
  */
@@ -31,6 +32,7 @@ public record NodeReport(
         long usableDiskBytes,
         long clockOffsetMicros,
         int unreadyRangeCount,
+        @JsonProperty(required = false) int uncoveredRangeCount,
         List<UnavailableRanges> unavailableRanges,
         List<Transfer> moves,
         List<Transfer> catchUps,

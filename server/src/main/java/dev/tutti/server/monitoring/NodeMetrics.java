@@ -216,6 +216,10 @@ final class NodeMetrics {
                 .count();
         addGauge("cluster_nodes", "Members of the cluster", cluster.members().size());
         addGauge("cluster_down_nodes", "Members that this node considers down", downCount);
+        addGauge(
+                "cluster_excluded_nodes",
+                "Members that count toward no majority in some range",
+                cluster.excludedNodeCount());
         addGauge("metadata_epoch", "The latest epoch on this node", cluster.epoch());
         addGauge("moving_ranges", "Ranges whose replicas are changing", cluster.movingRangeCount());
         addGauge("clock_trusted", "1 if the clock agrees with the peers'", cluster.isClockTrusted() ? 1 : 0);
@@ -278,6 +282,10 @@ final class NodeMetrics {
     private void addConvergenceMetrics() {
         addGauge("repair_lag_seconds", "Age of the lowest range watermark", node.getRepairLagMillis() / 1e3);
         addGauge("unready_ranges", "Ranges for which this node answers no reads", node.getUnreadyRangeCount());
+        addGauge(
+                "uncovered_ranges",
+                "Ranges with an excluded peer that would not yet survive a reboot",
+                node.getUncoveredRangeCount());
         addCounter("repair_rounds", "Anti-entropy rounds", sumRepair(Counters::roundCount));
         addCounter("repair_scanned_bytes", "Row bytes read for repair", sumRepair(Counters::scannedBytes));
         addCounter("repair_sent_row_bytes", "Compressed rows sent", sumRepair(Counters::sentRowBytes));

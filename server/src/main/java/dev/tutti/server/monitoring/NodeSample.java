@@ -47,6 +47,10 @@ record NodeSample(
                 .sum();
     }
 
+    int getUncoveredRangeCount() {
+        return (int) sumShards(shard -> shard.convergence().uncoveredRangeCount());
+    }
+
     NodeReport createReport() {
         return new NodeReport(
                 server.state(),
@@ -66,6 +70,7 @@ record NodeSample(
                 server.usableDiskBytes(),
                 cluster.clockOffsetMicros(),
                 getUnreadyRangeCount(),
+                getUncoveredRangeCount(),
                 shards.stream()
                         .flatMap(shard -> shard.convergence().unavailableRanges().stream())
                         .map(ranges -> new NodeReport.UnavailableRanges(

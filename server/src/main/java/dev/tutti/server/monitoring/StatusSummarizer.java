@@ -64,6 +64,8 @@ final class StatusSummarizer {
                         checkAcceptorMajority(acceptors, members).stream(),
                         MemberHistory.of(metadata).dataLosses().stream().map(AcceptedDataLoss::formatWarning),
                         groupWarnings(members).stream(),
+                        new ExclusionWarnings(metadata, reportsByNodeId)
+                                .listWarnings(listDownAddresses(members), MAX_ADDRESSES_PER_WARNING).stream(),
                         checkRacks(metadata).stream(),
                         checkImportMode(metadata).stream(),
                         checkProtocolVersions(metadata).stream())
@@ -84,6 +86,13 @@ final class StatusSummarizer {
                 listCatchUps(members),
                 combineHotPartitions(reports, total),
                 warnings);
+    }
+
+    private static List<String> listDownAddresses(List<MemberStatus> members) {
+        return members.stream()
+                .filter(member -> !member.isUp())
+                .map(MemberStatus::address)
+                .toList();
     }
 
     private static Map<Integer, NodeReport> indexReports(ClusterMetadata metadata, List<MemberStatus> members) {

@@ -7,6 +7,8 @@ import static dev.tutti.server.monitoring.TestReports.createReport;
 import static dev.tutti.server.monitoring.TestReports.summarize;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.cluster.change.LogEntry;
+import dev.tutti.cluster.change.MetadataEditor;
 import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.cluster.metadata.ClusterMetadata;
@@ -46,6 +48,26 @@ class StatusSummarizerTest {
                         Severity.OUTAGE,
                         "QUORUM is not served: 50.0% of zolt cannot be read and 50.0% cannot be written. rack1, 10.0.0.1 in rack2 are down (3 of 6 nodes).",
                         "Whether all copies agree is unknown, because some are unreachable or not ready."));
+    }
+
+    @Test
+    void saysWhetherTheRangesOfAnAbsentNodeWouldSurviveAReboot() {
+        var exclusion = new RingChange.ExcludeNodes(List.of(3), List.of());
+        ClusterMetadata excluded = MetadataEditor.apply(
+                cluster, new LogEntry(0, cluster.getEpoch() + 1, 0, List.of(3), List.of(exclusion)));
+
+        assertThat(summarize(cluster, node -> node.id() == 3 ? null : IDLE).warnings())
+                .anyMatch(warning -> warning.startsWith("10.0.0.3: not excluded from QUORUM"));
+        assertThat(summarize(excluded, node -> node.id() == 3 ? null : IDLE).warnings())
+                .anyMatch(warning -> warning.startsWith("10.0.0.3: excluded from QUORUM; its ranges would survive"));
+        assertThat(summarize(excluded, node -> node.id() == 3 || node.id() == 1 ? null : IDLE)
+                        .warnings())
+                .anyMatch(warning ->
+                        warning.startsWith("10.0.0.3: excluded from QUORUM; its ranges would not yet survive"));
+        assertThat(summarize(excluded, _ -> IDLE).warnings())
+                .singleElement()
+                .asString()
+                .startsWith("10.0.0.3: excluded from QUORUM until its ranges answer reads");
     }
 
     @Test

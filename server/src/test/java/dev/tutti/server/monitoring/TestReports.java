@@ -83,6 +83,7 @@ public final class TestReports {
                 1L << 39,
                 0,
                 0,
+                0,
                 unavailableRanges,
                 moves,
                 catchUps,

@@ -4,6 +4,7 @@ import dev.tutti.cluster.ClusterSettings;
 import dev.tutti.cluster.OperatorConfirmations;
 import dev.tutti.replication.NodeSettings;
 import dev.tutti.replication.convergence.ConvergenceSettings;
+import dev.tutti.replication.transfer.TransferSettings;
 import java.time.Duration;
 
 /**
@@ -22,6 +23,27 @@ public record ClusterLayout(
         NodeSettings settings) {
     public ClusterLayout withConvergence(ConvergenceSettings convergence) {
         return withSettings(settings.cluster(), convergence);
+    }
+
+    public ClusterLayout withTransferTimeout(Duration timeout) {
+        ConvergenceSettings old = settings.convergence();
+        TransferSettings limits = old.transfer();
+        var transfer = new TransferSettings(
+                limits.pageBytes(),
+                limits.minIngestBytes(),
+                limits.maxLoggedBytes(),
+                limits.maxIngestBytes(),
+                limits.maxMessageBytes(),
+                limits.maxRangeCount(),
+                limits.maxSessionCount(),
+                timeout);
+        return withConvergence(new ConvergenceSettings(
+                old.isEnabled(),
+                old.tickInterval(),
+                old.sealMargin(),
+                old.maxClockOffset(),
+                old.auditPeriod(),
+                transfer));
     }
 
     public ClusterLayout withTimedDiskProofs() {

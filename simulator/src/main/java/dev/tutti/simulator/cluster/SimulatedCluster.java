@@ -12,7 +12,9 @@ import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.cluster.metadata.Replication;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.metadata.TableOptions;
+import dev.tutti.core.data.Shards;
 import dev.tutti.replication.NodeSettings;
+import dev.tutti.replication.ShardContext;
 import dev.tutti.replication.convergence.ConvergenceStatus;
 import dev.tutti.simulator.model.History;
 import dev.tutti.testkit.simulation.SimulatedClock;
@@ -28,6 +30,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -223,6 +226,9 @@ public final class SimulatedCluster {
                 || metadata.getNodes().stream().anyMatch(member -> member.state() != NodeState.NORMAL)) {
             return Optional.of("the ring is changing: nodes " + activeNodes + ", members " + metadata.getNodes());
         }
+        if (metadata.countRanges(ReplicaSet::hasExclusion) > 0) {
+            return Optional.of("a replica is excluded");
+        }
         return activeNodes.stream()
                 .flatMap(node -> findUnsettledState(node, minWatermarkMicros).stream())
                 .findFirst();
@@ -243,6 +249,48 @@ public final class SimulatedCluster {
                     node.getDataNode().getShard(shard).convergence().getStatus();
             if (!status.unreadyRanges().isEmpty() || status.minWatermarkMicros() < minWatermarkMicros) {
                 return Optional.of("convergence lags at " + node + "#" + shard + ": " + status);
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Describes why the ranges of the absent nodes would not yet survive the loss of another replica. */
+    public Optional<String> findUncoveredState(List<SimulatedNode> absentNodes) {
+        ClusterMetadata metadata = getLatestMetadata();
+        for (SimulatedNode node : absentNodes) {
+            int nodeId = node.getNodeId();
+            if (metadata.countRanges(replicas -> replicas.isMember(nodeId) && !replicas.isExcluded(nodeId)) > 0) {
+                return Optional.of(node + " is not excluded");
+            }
+        }
+        return listNodes(node -> !absentNodes.contains(node) && !isCovered(node)).stream()
+                .findFirst()
+                .map(node -> node + " is not covered");
+    }
+
+    private boolean isCovered(SimulatedNode node) {
+        return node.isServing()
+                && IntStream.range(0, node.getShardCount())
+                        .mapToObj(node.getDataNode()::getShard)
+                        .allMatch(shard -> shard.metadata().get().getEpoch()
+                                        >= getLatestMetadata().getEpoch()
+                                && shard.convergence().getStatus().uncoveredRangeCount() == 0);
+    }
+
+    /** Returns a range in which the node is a member but has no vote. */
+    public Optional<String> findRangeWithoutVote(SimulatedNode node) {
+        if (!node.isServing()) {
+            return Optional.of(node + " is not serving");
+        }
+        ClusterMetadata metadata = getLatestMetadata();
+        for (int range = 0; range < metadata.getRangeCount(); range++) {
+            ShardContext shard = node.getDataNode().getShard(Shards.getShard(range, node.getShardCount()));
+            for (KeyspaceMetadata keyspace : metadata.getKeyspaces()) {
+                if (keyspace.replicaSets().get(range).isMember(shard.cluster().getLocalNodeId())
+                        && !shard.eligibility().canVote(keyspace.id(), range)) {
+                    return Optional.of(
+                            "a replica cannot vote: range=" + range + " of " + keyspace.name() + " at " + node);
+                }
             }
         }
         return Optional.empty();

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Injects faults and operator actions at random times until it is healed. Each run enables a random subset of their
@@ -24,6 +25,8 @@ public final class FaultSchedule {
     private final RandomGenerator random;
     private final FaultTimer timer;
     private final ReplicaLossFaults losses;
+    private final @Nullable OutageFaults outages;
+    private final Duration startDelay;
     private final List<Runnable> enabledFaults = new ArrayList<>();
     private final double enablingProbability;
     private final long meanIntervalNanos;
@@ -96,7 +99,21 @@ public final class FaultSchedule {
             enableSome(faults::cutNodePower, faults::cutAllPower, faults::changeShardCount);
             enableSome(losses::restoreOldDiskWithMarker, losses::restoreOldDiskWithMarker);
         }
-        scheduleFault();
+        outages = isRedundant ? new OutageFaults(cluster, timer, supervisor, losses) : null;
+        startDelay = outages != null && random.nextBoolean() ? outages.startOutage() : Duration.ZERO;
+        cluster.getSimulation().schedule(startDelay.toNanos(), this::scheduleFault);
+    }
+
+    /** Returns for how long an outage precedes the other faults. */
+    public Duration getStartDelay() {
+        return startDelay;
+    }
+
+    /** See {@link OutageFaults#checkAvailability}. Call it after {@link #heal}. */
+    public void checkOutageAvailability() {
+        if (outages != null) {
+            outages.checkAvailability();
+        }
     }
 
     /** Returns whether the promises hold in the layout when one node loses its data. */

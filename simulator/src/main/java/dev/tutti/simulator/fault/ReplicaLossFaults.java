@@ -74,10 +74,12 @@ final class ReplicaLossFaults {
     }
 
     void replaceAtSameAddress() {
-        drawTargetNode().ifPresent(node -> {
-            supervisor.replaceDisk(node);
-            awaitRecovery();
-        });
+        drawTargetNode().ifPresent(this::replaceDisk);
+    }
+
+    private void replaceDisk(SimulatedNode node) {
+        supervisor.replaceDisk(node);
+        awaitRecovery();
     }
 
     void replaceAtNewAddress() {
@@ -161,6 +163,19 @@ final class ReplicaLossFaults {
         return node.isRetired();
     }
 
+    /**
+     * Copies the node's disk, and returns the action that restores that copy or replaces the disk. The result is empty if
+     * another copy is lost.
+     */
+    Optional<Runnable> prepareLoss(SimulatedNode node) {
+        if (isReplicaLost || node.isLeaving()) {
+            return Optional.empty();
+        }
+        recordLoss(node);
+        Backup backup = createBackup(node);
+        return Optional.of(random.nextInt(3) > 0 ? () -> restoreImage(backup) : () -> replaceDisk(node));
+    }
+
     /** Copies a running node's disk now, and later restarts the node from that copy. */
     void restoreOldDisk() {
         drawTargetNode().ifPresent(node -> {
@@ -219,7 +234,7 @@ final class ReplicaLossFaults {
         });
     }
 
-    private void isolateNodes(List<SimulatedNode> nodes) {
+    void isolateNodes(List<SimulatedNode> nodes) {
         LOGGER.info("isolating {}", nodes);
         SimulatedNetwork network = cluster.getSimulation().getNetwork();
         network.heal();

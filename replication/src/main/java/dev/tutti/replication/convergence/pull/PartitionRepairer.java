@@ -6,6 +6,7 @@ import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.replication.convergence.Convergence;
 import dev.tutti.replication.convergence.pull.PullProtocol.PartitionRepairRequest;
 import dev.tutti.replication.convergence.recovery.Discarder;
+import dev.tutti.replication.convergence.recovery.ReplicaEligibility;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
 import dev.tutti.replication.convergence.state.RangeReplica;
 import dev.tutti.replication.convergence.state.ReplicaLink;
@@ -31,12 +32,18 @@ public final class PartitionRepairer {
     private final ReplicaTable table;
     private final Pull.Factory pullFactory;
     private final Discarder discarder;
+    private final ReplicaEligibility eligibility;
     private final Map<PartitionRepairRequest, RunningRepair> runningRepairs = new HashMap<>();
     private long repairCount;
 
     public PartitionRepairer(
-            ConvergenceContext context, ReplicaTable table, Pull.Factory pullFactory, Discarder discarder) {
+            ConvergenceContext context,
+            ReplicaTable table,
+            Pull.Factory pullFactory,
+            Discarder discarder,
+            ReplicaEligibility eligibility) {
         this.context = context;
+        this.eligibility = eligibility;
         this.discarder = discarder;
         this.table = table;
         this.pullFactory = pullFactory;
@@ -56,8 +63,9 @@ public final class PartitionRepairer {
     }
 
     /** See {@link Convergence#repairPartition}. */
-    public CompletableFuture<Long> repairPartition(Endpoint target, Endpoint source, int keyspaceId, PartitionKey key) {
-        var request = new PartitionRepairRequest(source, keyspaceId, key);
+    public CompletableFuture<Long> repairPartition(
+            Endpoint target, Endpoint source, int keyspaceId, PartitionKey key, long epoch) {
+        var request = new PartitionRepairRequest(source, keyspaceId, key, epoch);
         return context.transfer().callPeer(target, PullProtocol.REPAIR_PARTITION, request);
     }
 
@@ -90,7 +98,21 @@ public final class PartitionRepairer {
                 .createPartitionPull(link, request.key())
                 .run(_ -> {})
                 .whenComplete((_, _) -> startNextRepair(request, running))
-                .thenApply(PullProtocol.PullResponse::ageNanos);
+                .thenApply(response -> {
+                    requireCountingRepair(link.replica, request);
+                    return response.ageNanos();
+                });
+    }
+
+    /**
+     * A read that counts an excluded replica must not return rows that arrive here after a peer's covering pull. A replica
+     * that cannot answer reads may have an old disk, which lacks the exclusion.
+     */
+    private void requireCountingRepair(RangeReplica replica, PartitionRepairRequest request) {
+        if (eligibility.refusesCoordinator(replica.getReplicaSet(), request.epoch()) || !eligibility.canRead(replica)) {
+            throw new TransferException(
+                    "range=" + replica.range + " counts toward no read of epoch=" + request.epoch());
+        }
     }
 
     private int getRange(PartitionRepairRequest request) {

@@ -44,6 +44,7 @@ final class PullProtocol {
      * @param position the source's durable position after it read rows
      * @param restartToken see {@link dev.tutti.replication.convergence.state.RestartTracker}
      * @param ageNanos the time since the source started or began to rebuild the first range
+     * @param enforcedEpoch the scan sees every write that the source admitted before it enforced this epoch
      * @param rows the whole answer, for a small partition
      */
     record PullResponse(
@@ -57,10 +58,12 @@ final class PullProtocol {
             ObservedLogPosition position,
             long restartToken,
             long ageNanos,
+            long enforcedEpoch,
             @Nullable OpenedSession session,
             @Nullable RowBatch rows) {}
 
-    record PartitionRepairRequest(Endpoint source, int keyspaceId, PartitionKey key) {}
+    /** @param epoch the one by which the read chose its quorum; 0 from protocol version 4, which has no exclusions */
+    record PartitionRepairRequest(Endpoint source, int keyspaceId, PartitionKey key, long epoch) {}
 
     static final RpcMethod<PullRequest, PullResponse> OPEN =
             new RpcMethod<>("pull.open", PullRequest.class, PullResponse.class);

@@ -63,14 +63,16 @@ public final class PullResponder {
                     new TransferException("imports from an earlier incarnation of " + sender + " are still running"));
         }
         if (request.scope().partition() != null) {
-            return CompletableFuture.completedFuture(request).thenCompose(_ -> new Offer(sender, request).open());
+            return CompletableFuture.completedFuture(request).thenCompose(_ -> new Offer(sender, request, 0).open());
         }
+        long enforcedEpoch = table.getExclusions().getEnforcedEpoch();
         // A bootstrap must see every write that this replica admitted before it applied the version.
         return context.callInBackground("pull check", () -> {
                     var _ = findLinks(sender, request);
                     return context.storage().awaitDurable();
                 })
-                .thenCompose(_ -> context.callInBackground("pull offer", () -> new Offer(sender, request).open()));
+                .thenCompose(_ ->
+                        context.callInBackground("pull offer", () -> new Offer(sender, request, enforcedEpoch).open()));
     }
 
     /** @throws TransferException unless every range may be pulled at the receiver's version and schema */
@@ -118,7 +120,7 @@ public final class PullResponder {
         private final boolean sendsWholePartitions;
         private long validChangeCount = -1;
 
-        Offer(Endpoint sender, PullRequest request) {
+        Offer(Endpoint sender, PullRequest request, long enforcedEpoch) {
             this.request = request;
             links = findLinks(sender, request);
             sendsWholePartitions = requiresWholePartitions();
@@ -140,6 +142,7 @@ public final class PullResponder {
                     shard.rollbacks().getDurablePosition(),
                     table.getRestarts().getToken(),
                     context.getNowNanos() - links.getFirst().replica.getSuspicionNanos(),
+                    enforcedEpoch,
                     null,
                     null);
         }
@@ -229,6 +232,7 @@ public final class PullResponder {
                     shard.rollbacks().getDurablePosition(),
                     state.restartToken(),
                     state.ageNanos(),
+                    state.enforcedEpoch(),
                     session,
                     rows);
         }

@@ -346,6 +346,8 @@ public final class PullScheduler {
             ReplicaLink link = links.get(index);
             link.recordSync(response.hlcTime(), response.flags()[index], generation);
             link.recordPulledVersion(pull.getVersion(index));
+            // A source that has not checked its disk against this shard's observed log position covers nobody.
+            link.recordPulledSource(isObserved ? response.flags()[index] : 0, response.enforcedEpoch());
             link.setPulledImportToken(isObserved ? response.importTokens()[index] : ReplicaLink.NO_TOKEN);
             Long localTotal = localTotals[index];
             if (localTotal == null) {

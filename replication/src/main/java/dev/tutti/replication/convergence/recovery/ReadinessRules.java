@@ -9,6 +9,8 @@ import dev.tutti.replication.convergence.state.ReplicaState.Phase;
 import dev.tutti.replication.convergence.state.ReplicaState.Step;
 import dev.tutti.replication.convergence.state.SourceFlags;
 import java.util.Arrays;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Decides from a replica's links whether it has recovered everything that it must have. */
 public final class ReadinessRules {
@@ -29,6 +31,26 @@ public final class ReadinessRules {
         return replica.getStep() == Step.ROUNDS;
     }
 
+    /**
+     * Returns whether condition holds for the peers that have what a covered replica acknowledged during the exclusion. Those
+     * are all that count. An excluded replica has counted only toward ONE and ALL since, so one covered peer suffices for it.
+     */
+    static boolean holdsForRequiredPeers(RangeReplica replica, boolean isExcluded, Predicate<ReplicaLink> condition) {
+        Stream<ReplicaLink> counted = replica.getLinks().stream().filter(ReplicaLink::isPeerCounted);
+        return isExcluded
+                ? counted.anyMatch(link -> link.wasSyncedAs(SourceFlags.COVERED) && condition.test(link))
+                : counted.allMatch(condition);
+    }
+
+    /** Returns whether this replica and the whole ones that it has pulled past requiredHlcTime are a majority. */
+    static boolean hasPulledWholeMajority(RangeReplica replica, int localNodeId, long requiredHlcTime) {
+        ReplicaSet replicas = replica.getReplicaSet();
+        return replicas.current().length > 1
+                && QuorumPolicy.forCurrentMajority(replicas)
+                        .isQuorum(replicas.createMask(nodeId -> nodeId == localNodeId
+                                || wasPulledAs(replica, nodeId, requiredHlcTime, SourceFlags.WHOLE)));
+    }
+
     static boolean isAttesterPulled(RangeReplica replica, long diskId, long requiredHlcTime) {
         for (ReplicaLink link : replica.getLinks()) {
             if (link.peer.diskId == diskId) {
@@ -43,12 +65,12 @@ public final class ReadinessRules {
      * per version, so each source was read after it had stopped admitting writes of an earlier one.
      */
     static boolean isBootstrapped(RangeReplica replica, BootstrapTask task, long requiredHlcTime) {
-        int coveredCount = (int) Arrays.stream(task.sources())
-                .filter(nodeId -> isCovered(replica, nodeId, requiredHlcTime))
+        int pulledCount = (int) Arrays.stream(task.sources())
+                .filter(nodeId -> wasPulledAsReadable(replica, nodeId, requiredHlcTime))
                 .count();
-        boolean hasEnoughSources = coveredCount >= Math.min(task.requiredSourceCount(), task.sources().length)
+        boolean hasEnoughSources = pulledCount >= Math.min(task.requiredSourceCount(), task.sources().length)
                 && Arrays.stream(task.departingSources())
-                        .allMatch(nodeId -> isCovered(replica, nodeId, requiredHlcTime));
+                        .allMatch(nodeId -> wasPulledAsReadable(replica, nodeId, requiredHlcTime));
         return replica.getStep() == Step.ROUNDS
                 && (hasEnoughSources || hasPulledAllReplicas(replica, task, requiredHlcTime));
     }
@@ -60,7 +82,7 @@ public final class ReadinessRules {
     private static boolean hasPulledAllReplicas(RangeReplica replica, BootstrapTask task, long requiredHlcTime) {
         int currentCount = replica.getReplicaSet().current().length;
         long lostCount = Arrays.stream(task.sources())
-                .filter(nodeId -> !isCovered(replica, nodeId, requiredHlcTime)
+                .filter(nodeId -> !wasPulledAsReadable(replica, nodeId, requiredHlcTime)
                         && !wasPulledAs(replica, nodeId, requiredHlcTime, SourceFlags.WHOLE | SourceFlags.INTACT))
                 .count();
         return task.sources().length + (task.isRetained() ? 1 : 0) == currentCount
@@ -73,14 +95,14 @@ public final class ReadinessRules {
     public static boolean hasPulledMajority(RangeReplica replica, int localNodeId, long requiredHlcTime) {
         ReplicaSet replicas = replica.getReplicaSet();
         QuorumPolicy majority = QuorumPolicy.forCurrentMajority(replicas);
-        int coveredMask =
-                replicas.createMask(nodeId -> nodeId == localNodeId || isCovered(replica, nodeId, requiredHlcTime));
+        int pulledMask = replicas.createMask(
+                nodeId -> nodeId == localNodeId || wasPulledAsReadable(replica, nodeId, requiredHlcTime));
         // Exactly half of the replicas intersect every majority too. The others are awaited only while they can answer.
-        boolean isSufficient = majority.isQuorum(coveredMask)
-                || (majority.intersectsEveryQuorum(coveredMask)
+        boolean isSufficient = majority.isQuorum(pulledMask)
+                || (majority.intersectsEveryQuorum(pulledMask)
                         && replica.getLinks().stream()
                                 .filter(link -> link.peer.isReachable() && link.isReportedAs(SourceFlags.READABLE))
-                                .allMatch(link -> isCovered(replica, link.peer.nodeId, requiredHlcTime)));
+                                .allMatch(link -> wasPulledAsReadable(replica, link.peer.nodeId, requiredHlcTime)));
         return replica.getPhase() == Phase.WHOLE
                 && replica.isInReadableState()
                 && (isSufficient || replica.getCompleteHlcTime() >= requiredHlcTime);
@@ -134,7 +156,7 @@ public final class ReadinessRules {
         return link.getVerifiedHlcTime() < requiredHlcTime && (mayHaveRows || link.isReportedAs(SourceFlags.PULLABLE));
     }
 
-    private static boolean isCovered(RangeReplica replica, int nodeId, long requiredHlcTime) {
+    private static boolean wasPulledAsReadable(RangeReplica replica, int nodeId, long requiredHlcTime) {
         return wasPulledAs(replica, nodeId, requiredHlcTime, SourceFlags.READABLE);
     }
 

@@ -94,6 +94,10 @@ public final class ReadinessTracker {
                 confirmReplica(replica);
             } else if (replica.getState() == ReplicaState.UNCONFIRMED) {
                 markProvisionalIfProven(replica, requiredHlcTime);
+            } else if (replica.getState() == ReplicaState.REBUILD_ROUNDS
+                    && !replica.isRebuildEnding()
+                    && isProvenByExclusion(replica, requiredHlcTime)) {
+                replica.markProvisional(() -> true);
             }
         }
         if (needsBootstrap
@@ -116,11 +120,24 @@ public final class ReadinessTracker {
     private void markProvisionalIfProven(RangeReplica replica, long requiredHlcTime) {
         if (rollbacks.isProvenByMarker()) {
             replica.markProvisional(rollbacks::isProvenByMarker);
-        } else if (replica.hasSafeClosedTimestamp()
-                && rollbacks.isProvenByAttesters(
-                        diskId -> ReadinessRules.isAttesterPulled(replica, diskId, requiredHlcTime))) {
+        } else if (isProvenByExclusion(replica, requiredHlcTime)
+                || (replica.hasSafeClosedTimestamp()
+                        && rollbacks.isProvenByAttesters(
+                                diskId -> ReadinessRules.isAttesterPulled(replica, diskId, requiredHlcTime)))) {
             replica.markProvisional(() -> true);
+        } else if (!rollbacks.isUnconfirmedCopy()
+                && ReadinessRules.hasPulledWholeMajority(replica, nodeId, requiredHlcTime)) {
+            replica.markReadableAlone();
         }
+    }
+
+    private boolean isProvenByExclusion(RangeReplica replica, long requiredHlcTime) {
+        return eligibility.mayRelyOnExclusion(replica)
+                && replica.hasSafeClosedTimestamp()
+                && ReadinessRules.holdsForRequiredPeers(
+                        replica,
+                        replica.getReplicaSet().isExcluded(nodeId),
+                        link -> link.getVerifiedHlcTime() >= requiredHlcTime);
     }
 
     /**

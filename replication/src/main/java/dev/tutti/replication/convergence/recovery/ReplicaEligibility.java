@@ -1,5 +1,6 @@
 package dev.tutti.replication.convergence.recovery;
 
+import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.replication.convergence.ReadReadiness;
 import dev.tutti.replication.convergence.state.KeyspaceReplicas;
 import dev.tutti.replication.convergence.state.RangeReplica;
@@ -30,7 +31,7 @@ public record ReplicaEligibility(ReplicaTable table, RollbackDetector rollbacks)
         if (replica == null || !replica.isInReadableState() || mayHaveLostCutover(replica)) {
             return ReadReadiness.NOT_READY;
         }
-        return replica.getState() == ReplicaState.PROVISIONAL ? ReadReadiness.PROVISIONAL : ReadReadiness.READY;
+        return replica.getState().isProvisional() ? ReadReadiness.PROVISIONAL : ReadReadiness.READY;
     }
 
     public boolean canRead(RangeReplica replica) {
@@ -65,14 +66,53 @@ public record ReplicaEligibility(ReplicaTable table, RollbackDetector rollbacks)
         }
         RangeReplica replica = table.getReplica(keyspaceId, range);
         return replica != null
-                && replica.getPhase() != Phase.REBUILDING
+                && (replica.getPhase() != Phase.REBUILDING || replica.getState().isProvisional())
                 && !(replica.getPhase() == Phase.WHOLE && rollbacks.isUnconfirmedCopy())
                 && (replica.isDiscarding() ? !rollbacks.mayHaveLostEpoch() : replica.hasSafeClosedTimestamp());
     }
 
-    /** Returns whether the replica is a full member of quorums: both its answers and its acknowledgements count. */
+    /** Returns whether the replica is a full member of quorums: it is not excluded, and both its answers and its
+     * acknowledgements count.
+     */
     public boolean canVote(int keyspaceId, int range) {
-        return canRead(keyspaceId, range) && canAcknowledge(keyspaceId, range);
+        RangeReplica replica = table.getReplica(keyspaceId, range);
+        return replica != null
+                && !isExcluded(replica)
+                && canRead(keyspaceId, range)
+                && canAcknowledge(keyspaceId, range);
+    }
+
+    private boolean isExcluded(RangeReplica replica) {
+        return replica.getReplicaSet().isExcluded(table.getNodeId());
+    }
+
+    /**
+     * Returns whether a request must be refused because its coordinator may count an excluded member. Every request whose
+     * answer counts toward a majority needs this check, in the task that admits its write or captures its read.
+     */
+    public boolean refusesCoordinator(ReplicaSet replicas, long coordinatorEpoch) {
+        return table.getExclusions().refusesCoordinator(replicas, coordinatorEpoch);
+    }
+
+    /**
+     * Returns whether an unconfirmed replica may answer a read at ONE: it has pulled a peer, and at most one of their disks is
+     * old. It counts toward no larger quorum, and covers nobody.
+     */
+    public boolean canReadAlone(int keyspaceId, int range) {
+        RangeReplica replica = table.getReplica(keyspaceId, range);
+        return replica != null && replica.isReadableAlone() && !mayBeInObsoleteReplicaSet(replica);
+    }
+
+    /**
+     * Returns whether the replica needs no excluded peer for a proof, once it has pulled the others. The original of a copied
+     * directory may still run, so that needs all peers.
+     */
+    boolean mayRelyOnExclusion(RangeReplica replica) {
+        return replica.isCovered()
+                && table.getExclusions().isConfirmed(replica)
+                && !rollbacks.isUnconfirmedCopy()
+                && ReadinessRules.holdsForRequiredPeers(
+                        replica, isExcluded(replica), link -> link.peer.hasRecordedStart());
     }
 
     /** Returns whether this shard replicates the range, has lost its data, and has yet to get it back. */
@@ -89,7 +129,7 @@ public record ReplicaEligibility(ReplicaTable table, RollbackDetector rollbacks)
         if (!replica.isPullable()) {
             return flags;
         }
-        flags |= SourceFlags.PULLABLE;
+        flags |= SourceFlags.PULLABLE | (replica.isCovered() ? SourceFlags.COVERED : 0);
         if (phase != Phase.REBUILDING
                 && (replica.isReady() || replica.isCheckedByAllObservers())
                 && !mayHaveLostOnlyEpochApplication(replica)) {
@@ -105,14 +145,15 @@ public record ReplicaEligibility(ReplicaTable table, RollbackDetector rollbacks)
 
     /**
      * Returns whether a peer's closed timestamp lets the replica admit writes. A whole replica's acknowledgement counts
-     * toward a quorum, so that needs every peer, unless timed proofs are trusted. No quorum relies on any other replica
+     * toward a quorum, so that needs every peer that is not excluded, unless timed proofs are trusted. No quorum relies on any other replica
      * alone.
      */
     public boolean mayRelyOnPeerClosedTimestamp(RangeReplica replica) {
         return !table.isAwaitingEpochConfirmation(replica)
                 && (replica.getPhase() != Phase.WHOLE
                         || rollbacks.trustsTimedProofs()
-                        || replica.isStartRecordedByAllPeers());
+                        || replica.isStartRecordedByAllPeers()
+                        || mayRelyOnExclusion(replica));
     }
 
     /** Returns whether the replica's links may omit a member of a replica set that the disk has lost. */

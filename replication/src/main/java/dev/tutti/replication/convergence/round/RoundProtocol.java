@@ -63,6 +63,7 @@ final class RoundProtocol {
      * @param replicas the page of shared ranges, as a {@link ReplicaReport}
      * @param groupSums the Merkle level above the ranges: the sum of the totals of each {@link #GROUP_SIZE} of them
      * @param nextReplicaId the start of the next page, or {@link #NO_REPLICA_ID} after the last
+     * @param enforcedEpoch see {@link dev.tutti.replication.convergence.state.ExclusionState#getEnforcedEpoch}
      */
     record RoundResponse(
             DiskEvidence disk,
@@ -72,7 +73,8 @@ final class RoundProtocol {
             @JsonProperty("stamp") long hlcTime,
             byte[] replicas,
             long[] groupSums,
-            long nextReplicaId) {}
+            long nextReplicaId,
+            long enforcedEpoch) {}
 
     record TotalsRequest(@JsonProperty("stamp") long hlcTime, long[] replicaIds) {}
 

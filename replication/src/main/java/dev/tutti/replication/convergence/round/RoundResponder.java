@@ -102,7 +102,8 @@ public final class RoundResponder {
                 hlcTime,
                 replicas,
                 groupSums,
-                nextReplicaId);
+                nextReplicaId,
+                table.getExclusions().getEnforcedEpoch());
     }
 
     private TotalsResponse getTotals(Endpoint sender, TotalsRequest request) {

@@ -151,7 +151,7 @@ public final class RoundRunner {
         peer.setReachable(true, context.getNowNanos());
         peer.recordIncarnation(response.disk().incarnation());
         peer.recordRestartToken(response.disk().restartToken());
-        peer.setReportedEpoch(response.epoch());
+        peer.setReportedEpochs(response.epoch(), response.enforcedEpoch());
         recordObservedPosition(peer, response.disk());
         ObservedLogPosition observedPosition = response.disk().observedPosition();
         if (observedPosition != null

@@ -172,6 +172,19 @@ public final class KeyspaceReplicas {
         return selected;
     }
 
+    /** Counts the replicas that are neither {@link RangeReplica#isCovered covered} nor excluded, although a peer is. */
+    public int countUncovered(int localNodeId) {
+        int count = 0;
+        for (int row = 0; replicaSets != null && row < replicas.size(); row++) {
+            ReplicaSet set = replicaSets.get((int) columns.get(RANGE, row));
+            count += columns.get(ReplicaColumns.COVERED_EPOCH, row) < set.exclusionEpoch()
+                            && !set.isExcluded(localNodeId)
+                    ? 1
+                    : 0;
+        }
+        return count;
+    }
+
     public boolean isReady(int range) {
         return readyRanges.get(range);
     }
@@ -220,14 +233,21 @@ public final class KeyspaceReplicas {
         return ColumnCodec.encode(columns.listStoredColumns());
     }
 
+    /** Returns one value per row of {@link #encodeReplicas}. */
+    byte[] encodeCoveredEpochs() {
+        return ColumnCodec.encode(new long[][] {columns.getColumn(ReplicaColumns.COVERED_EPOCH)});
+    }
+
     /** Applies stored state to the replicas that it describes, and marks its other ranges obsolete. */
-    void restoreReplicas(byte[] encodedReplicas, BitSet storedObsoleteRanges) {
+    void restoreReplicas(byte[] encodedReplicas, byte @Nullable [] encodedCoveredEpochs, BitSet storedObsoleteRanges) {
+        long[] coveredEpochs = encodedCoveredEpochs == null ? null : ColumnCodec.decode(encodedCoveredEpochs, 1)[0];
         long[][] stored = ColumnCodec.decode(encodedReplicas, ReplicaColumns.STORED_COLUMN_COUNT);
         for (int row = 0; row < stored[RANGE].length; row++) {
             int range = (int) stored[RANGE][row];
             RangeReplica replica = getReplica(range);
             if (replica != null && replica.getAdmissionEpoch() == stored[ADMISSION_EPOCH][row]) {
                 replica.restore(stored, row);
+                replica.markCovered(coveredEpochs == null ? 0 : coveredEpochs[row]);
             } else {
                 storedObsoleteRanges.set(range);
             }

@@ -26,6 +26,7 @@ public final class PeerShard {
     private long incarnationChangeCount;
     private long lastRestartToken;
     private long reportedEpoch;
+    private long enforcedEpoch;
     private boolean hasCheckedDisk;
     private boolean hasRecordedStart;
     private int unloggedObservedPositionCount;
@@ -174,8 +175,14 @@ public final class PeerShard {
         return reportedEpoch;
     }
 
-    public void setReportedEpoch(long epoch) {
+    /** Returns the peer's {@link ExclusionState#getEnforcedEpoch enforced epoch} as of the latest round. */
+    public long getEnforcedEpoch() {
+        return enforcedEpoch;
+    }
+
+    public void setReportedEpochs(long epoch, long newEnforcedEpoch) {
         reportedEpoch = epoch;
+        enforcedEpoch = newEnforcedEpoch;
     }
 
     /** Returns how often the peer's {@link ReplicaTable#getIncarnation incarnation} differed from the one before. */

@@ -3,6 +3,7 @@ package dev.tutti.replication.convergence.state;
 import static dev.tutti.replication.convergence.Convergence.NO_WATERMARK;
 import static dev.tutti.replication.convergence.state.ReplicaColumns.ADMISSION_EPOCH;
 import static dev.tutti.replication.convergence.state.ReplicaColumns.COMPLETE_HLC_TIME;
+import static dev.tutti.replication.convergence.state.ReplicaColumns.COVERED_EPOCH;
 import static dev.tutti.replication.convergence.state.ReplicaColumns.DISCARD_BOUND;
 import static dev.tutti.replication.convergence.state.ReplicaColumns.DURABLE_COMPLETE_HLC_TIME;
 import static dev.tutti.replication.convergence.state.ReplicaColumns.DURABLE_WATERMARK;
@@ -71,6 +72,7 @@ public final class RangeReplica {
     private BooleanSupplier isProofValid = () -> false;
 
     private boolean hasSafeClosedTimestamp;
+    private boolean isReadableAlone;
     private boolean isBusy;
     private boolean isRetired;
 
@@ -121,6 +123,7 @@ public final class RangeReplica {
         columns.set(DISCARD_BOUND, row, NO_DISCARD_BOUND);
         columns.set(COMPLETE_HLC_TIME, row, NO_WATERMARK);
         columns.set(DURABLE_COMPLETE_HLC_TIME, row, NO_WATERMARK);
+        columns.set(COVERED_EPOCH, row, 0);
         total.distrustWrites();
         transitionTo(ReplicaState.REBUILD_DISCARDING);
     }
@@ -143,19 +146,19 @@ public final class RangeReplica {
 
     /** Lets the copy count toward quorums whenever newIsProofValid returns true. */
     public void markProvisional(BooleanSupplier newIsProofValid) {
-        transitionTo(ReplicaState.PROVISIONAL);
+        transitionTo(getPhase() == Phase.REBUILDING ? ReplicaState.REBUILD_PROVISIONAL : ReplicaState.PROVISIONAL);
         isProofValid = newIsProofValid;
     }
 
     /** Makes the stored state that of a whole copy. Call {@link #markConfirmed} once that is durable. */
     public void storeRebuildEnd() {
-        checkInvariant(state == ReplicaState.REBUILD_ROUNDS, "a rebuild ends after its snapshot");
+        checkInvariant(getPhase() == Phase.REBUILDING && getStep() == Step.ROUNDS, "a rebuild ends after its snapshot");
         columns.set(PHASE, row, Phase.WHOLE.code);
     }
 
     /** Returns whether the copy is between {@link #storeRebuildEnd} and its next transition. */
     public boolean isRebuildEnding() {
-        return state == ReplicaState.REBUILD_ROUNDS && columns.get(PHASE, row) == Phase.WHOLE.code;
+        return getPhase() == Phase.REBUILDING && columns.get(PHASE, row) == Phase.WHOLE.code;
     }
 
     /** Records that the sources of the move have been pulled. */
@@ -267,7 +270,16 @@ public final class RangeReplica {
     }
 
     private boolean isProvisional() {
-        return state == ReplicaState.PROVISIONAL && isProofValid.getAsBoolean();
+        return state.isProvisional() && isProofValid.getAsBoolean();
+    }
+
+    /** See ReplicaEligibility#canReadAlone. */
+    public boolean isReadableAlone() {
+        return isReadableAlone && state == ReplicaState.UNCONFIRMED;
+    }
+
+    public void markReadableAlone() {
+        isReadableAlone = true;
     }
 
     public void markClosedTimestampSafe() {
@@ -282,7 +294,7 @@ public final class RangeReplica {
     public boolean isInReadableState() {
         return switch (state) {
             case READY, BOOTSTRAP_SNAPSHOT, BOOTSTRAP_ROUNDS -> true;
-            case PROVISIONAL -> isProvisional();
+            case PROVISIONAL, REBUILD_PROVISIONAL -> isProvisional();
             // A read repair could find the atoms that its read saw gone, and report success without them.
             case BOOTSTRAP_DISCARDING -> !mayHoldAtoms;
             case UNCONFIRMED -> false;
@@ -408,6 +420,18 @@ public final class RangeReplica {
             }
         }
         return true;
+    }
+
+    // Exclusion.
+
+    /** Returns whether a member is excluded, and this copy has every write that a quorum acknowledged before that. */
+    public boolean isCovered() {
+        return replicaSet.hasExclusion() && columns.get(COVERED_EPOCH, row) >= replicaSet.exclusionEpoch();
+    }
+
+    /** @param exclusionEpoch that of the exclusion for which the copy is covered. A rebuild clears it. */
+    public void markCovered(long exclusionEpoch) {
+        columns.raise(COVERED_EPOCH, row, exclusionEpoch);
     }
 
     // The discard.

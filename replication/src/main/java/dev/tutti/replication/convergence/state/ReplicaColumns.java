@@ -29,7 +29,10 @@ final class ReplicaColumns {
     /** Whether the replica waits for something that no event announces. */
     static final int IS_WAITING = 12;
 
-    private static final int COLUMN_COUNT = 13;
+    /** The exclusion epoch for which the copy is covered, or 0. It is stored apart from the first columns. */
+    static final int COVERED_EPOCH = 13;
+
+    private static final int COLUMN_COUNT = 14;
 
     private final long[][] values;
 

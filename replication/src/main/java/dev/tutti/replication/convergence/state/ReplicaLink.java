@@ -20,6 +20,11 @@ public final class ReplicaLink {
     /** The version of the replica set at which the last completed pull of this process was opened. */
     private long pulledVersion = NO_VERSION;
 
+    /** The peer's {@link SourceFlags} and {@link ExclusionState#getEnforcedEpoch enforced epoch} in that pull. */
+    private int pulledFlags;
+
+    private long pulledEnforcedEpoch;
+
     private long syncedHlcTime = Convergence.NO_WATERMARK;
 
     /** The peer's {@link SourceFlags} when syncedHlcTime was reached. */
@@ -92,6 +97,23 @@ public final class ReplicaLink {
      */
     public long getVerifiedHlcTime() {
         return isVerified() ? syncedHlcTime : Convergence.NO_WATERMARK;
+    }
+
+    public void recordPulledSource(int flags, long enforcedEpoch) {
+        pulledFlags = flags;
+        pulledEnforcedEpoch = enforcedEpoch;
+    }
+
+    /** Returns whether the peer had the {@link SourceFlags} bit, and enforced the range's exclusion, in the last pull. */
+    public boolean wasPulledUnderExclusionAs(int flag) {
+        return isVerified()
+                && SourceFlags.has(pulledFlags, flag)
+                && pulledEnforcedEpoch >= replica.getReplicaSet().exclusionEpoch();
+    }
+
+    /** Returns whether the peer is neither excluded from the range nor declared dead. */
+    public boolean isPeerCounted() {
+        return !replica.getReplicaSet().isExcluded(peer.nodeId) && !peer.isDeclaredDead();
     }
 
     private boolean isVerified() {

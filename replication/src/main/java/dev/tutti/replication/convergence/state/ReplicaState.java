@@ -12,6 +12,7 @@ import java.util.List;
  *                        └────────────────────────────────────────────────────► READY
  * New in a move:    BOOTSTRAP_DISCARDING ─────► BOOTSTRAP_SNAPSHOT ─────► BOOTSTRAP_ROUNDS ────► READY
  * Has lost data:    REBUILD_DISCARDING ──► REBUILD_SNAPSHOT ──► REBUILD_ROUNDS ─► READY
+ *                                                                    └─► REBUILD_PROVISIONAL ─► READY
  * </pre>
  *
  * Damage or a rollback leads from any state to REBUILD_DISCARDING, and the operator's override from any step of a
@@ -30,14 +31,17 @@ public enum ReplicaState {
     BOOTSTRAP_ROUNDS(Phase.BOOTSTRAPPING, Step.ROUNDS),
     REBUILD_DISCARDING(Phase.REBUILDING, Step.DISCARD),
     REBUILD_SNAPSHOT(Phase.REBUILDING, Step.SNAPSHOT),
-    REBUILD_ROUNDS(Phase.REBUILDING, Step.ROUNDS);
+    REBUILD_ROUNDS(Phase.REBUILDING, Step.ROUNDS),
+
+    /** Has every write that a majority acknowledged, and so votes, but has yet to pull an excluded peer. */
+    REBUILD_PROVISIONAL(Phase.REBUILDING, Step.ROUNDS);
 
     /** The codes are stored. */
     public enum Phase {
         WHOLE(0),
         /** New in a move. It votes, because joint quorums do not rely on it. */
         BOOTSTRAPPING(1),
-        /** Has lost data. It does not vote. */
+        /** Has lost data. It votes only as {@link #REBUILD_PROVISIONAL}. */
         REBUILDING(2);
 
         final int code;
@@ -73,6 +77,10 @@ public enum ReplicaState {
         this.step = step;
     }
 
+    public boolean isProvisional() {
+        return this == PROVISIONAL || this == REBUILD_PROVISIONAL;
+    }
+
     public Phase getPhase() {
         return phase;
     }
@@ -90,6 +98,7 @@ public enum ReplicaState {
         ReplicaState state = phaseCode == Phase.WHOLE.code ? UNCONFIRMED : null;
         for (ReplicaState candidate : ALL) {
             if (candidate.phase != Phase.WHOLE
+                    && !candidate.isProvisional()
                     && candidate.phase.code == phaseCode
                     && candidate.step.code == stepCode) {
                 state = candidate;
@@ -105,7 +114,8 @@ public enum ReplicaState {
         return next == REBUILD_DISCARDING
                 || switch (this) {
                     case UNCONFIRMED -> next == PROVISIONAL || next == READY;
-                    case PROVISIONAL, BOOTSTRAP_ROUNDS, REBUILD_ROUNDS -> next == READY;
+                    case PROVISIONAL, BOOTSTRAP_ROUNDS, REBUILD_PROVISIONAL -> next == READY;
+                    case REBUILD_ROUNDS -> next == REBUILD_PROVISIONAL || next == READY;
                     case READY -> false;
                     case BOOTSTRAP_DISCARDING -> next == BOOTSTRAP_SNAPSHOT;
                     case BOOTSTRAP_SNAPSHOT -> next == BOOTSTRAP_ROUNDS;

@@ -50,6 +50,7 @@ public final class ReplicaTable {
     private List<RangeReplica> replicas = List.of();
     private final ReplicaQueue changedReplicas = new ReplicaQueue();
     private final RestartTracker restarts;
+    private final ExclusionState exclusions;
 
     /** The replicas that {@link #update} has found bootstrapping although the metadata has them bootstrapped. */
     private final Set<RangeReplica> lostBootstraps = new HashSet<>();
@@ -76,6 +77,7 @@ public final class ReplicaTable {
                         .toArray();
         incarnation = context.getRandom().nextLong();
         restarts = new RestartTracker(incarnation);
+        exclusions = new ExclusionState(context.getMetadata().getEpoch());
         bootNanos = context.getNowNanos();
     }
 
@@ -87,6 +89,10 @@ public final class ReplicaTable {
         return incarnation;
     }
 
+    public int getNodeId() {
+        return nodeId;
+    }
+
     public long getDiskId() {
         return diskId;
     }
@@ -94,6 +100,10 @@ public final class ReplicaTable {
     /** Returns whether a message for receiverDiskId has reached this disk, and not another one at the same address. */
     public boolean isReceiver(long receiverDiskId) {
         return receiverDiskId == diskId;
+    }
+
+    public ExclusionState getExclusions() {
+        return exclusions;
     }
 
     public RestartTracker getRestarts() {

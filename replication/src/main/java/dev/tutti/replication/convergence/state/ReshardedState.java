@@ -63,7 +63,7 @@ public final class ReshardedState {
         putRecord(
                 key,
                 new KeyspaceState(
-                        encodeSorted(rows, ReplicaColumns.STORED_COLUMN_COUNT), obsoleteRanges.toByteArray()));
+                        encodeSorted(rows, ReplicaColumns.STORED_COLUMN_COUNT), obsoleteRanges.toByteArray(), null));
     }
 
     /** The latest observed log position of a peer sorts last, and so replaces the others when they are restored. */

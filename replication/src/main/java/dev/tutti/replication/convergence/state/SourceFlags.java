@@ -26,6 +26,9 @@ public final class SourceFlags {
     /** It is rebuilding, and has yet to discard the rows from before the rebuild. */
     public static final int HAS_OLD_ROWS = 1 << 6;
 
+    /** See {@link RangeReplica#isCovered}. */
+    public static final int COVERED = 1 << 7;
+
     private SourceFlags() {}
 
     /** Returns whether flags has every bit of flag. */

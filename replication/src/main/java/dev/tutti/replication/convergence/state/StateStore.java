@@ -36,8 +36,11 @@ public final class StateStore {
      */
     record ObservedLogPositions(byte @Nullable [] rows) {}
 
-    /** @param replicas the stored {@link ReplicaColumns}, encoded by {@link ColumnCodec} */
-    record KeyspaceState(byte[] replicas, byte[] obsoleteRanges) {}
+    /**
+     * @param replicas the stored {@link ReplicaColumns}, encoded by {@link ColumnCodec}
+     * @param coveredEpochs one more such column; null from an earlier release, and after a change of the shard count
+     */
+    record KeyspaceState(byte[] replicas, byte[] obsoleteRanges, byte @Nullable [] coveredEpochs) {}
 
     static final Key<ObservedLogPositions> OBSERVED_POSITIONS = new Key<>("witnesses", ObservedLogPositions.class);
     static final String KEYSPACE_PREFIX = "convergence/keyspace/";
@@ -81,7 +84,8 @@ public final class StateStore {
 
     public void restoreKeyspace(KeyspaceReplicas keyspace) {
         loadRecord(createKey(keyspace.keyspaceId))
-                .ifPresent(state -> keyspace.restoreReplicas(state.replicas(), BitSet.valueOf(state.obsoleteRanges())));
+                .ifPresent(state -> keyspace.restoreReplicas(
+                        state.replicas(), state.coveredEpochs(), BitSet.valueOf(state.obsoleteRanges())));
     }
 
     /**
@@ -98,7 +102,8 @@ public final class StateStore {
         }
         var publications = new ArrayList<Runnable>();
         for (KeyspaceReplicas keyspace : table.getKeyspaces()) {
-            var state = new KeyspaceState(keyspace.encodeReplicas(), keyspace.obsoleteRanges.toByteArray());
+            var state = new KeyspaceState(
+                    keyspace.encodeReplicas(), keyspace.obsoleteRanges.toByteArray(), keyspace.encodeCoveredEpochs());
             puts.add(putIfChanged(createKey(keyspace.keyspaceId), state));
             publications.add(keyspace.captureHlcTimes());
         }

@@ -10,6 +10,7 @@ import dev.tutti.replication.convergence.PartitionSummary;
 import dev.tutti.replication.replica.ReplicaRead;
 import dev.tutti.replication.replica.ReplicaResponder;
 import dev.tutti.replication.replica.ReplicaStatus;
+import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.RequestFailure;
 import dev.tutti.replication.request.attempt.Attempt;
 import dev.tutti.replication.request.attempt.AttemptTable;
@@ -247,8 +248,9 @@ abstract class ReadAttempt extends Attempt {
         if (tryReplaceRead(slot)) {
             return;
         }
-        ReplicaRead replicaRead =
-                createRead(slot, (provisionalMask & (1 << slot)) == 0 ? 0 : ReplicaRead.ACCEPTS_PROVISIONAL);
+        int lastResortFlags = ReplicaRead.ACCEPTS_PROVISIONAL
+                | (read.consistency == ConsistencyLevel.ONE ? ReplicaRead.ACCEPTS_UNCONFIRMED : 0);
+        ReplicaRead replicaRead = createRead(slot, (provisionalMask & (1 << slot)) == 0 ? 0 : lastResortFlags);
         if (slot == route.localSlot) {
             context.replica.read(route.fence, replicaRead, new LocalResponder(context.attempts, getId()));
             return;

@@ -126,7 +126,12 @@ final class RepairAttempt extends ReadAttempt {
             CoordinatorPeer source = route.getFirstPeer(mask);
             pulls.add(context.shard
                     .convergence()
-                    .repairPartition(route.peers[slot].endpoint, source.endpoint, route.keyspaceId, command.key()));
+                    .repairPartition(
+                            route.peers[slot].endpoint,
+                            source.endpoint,
+                            route.keyspaceId,
+                            command.key(),
+                            route.fence.epoch()));
         }
         // A pull may outlast the attempt, and must not retain its rows.
         AttemptTable attempts = context.attempts;

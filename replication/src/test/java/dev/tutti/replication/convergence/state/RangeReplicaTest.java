@@ -125,7 +125,7 @@ class RangeReplicaTest {
         KeyspaceReplicas restarted = createKeyspace();
         RangeReplica replica = admit(restarted, RANGE, ReplicaState.READY);
 
-        restarted.restoreReplicas(keyspace.encodeReplicas(), new BitSet());
+        restarted.restoreReplicas(keyspace.encodeReplicas(), null, new BitSet());
 
         assertThat(replica.getState()).isEqualTo(ReplicaState.UNCONFIRMED);
         assertThat(replica.getDurableCompleteHlcTime()).isEqualTo(100);

@@ -6,9 +6,7 @@ import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.Tokens;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.core.runtime.MessageType;
-import dev.tutti.replication.convergence.ConvergenceSettings;
 import dev.tutti.replication.request.ConsistencyLevel;
-import dev.tutti.replication.transfer.TransferSettings;
 import dev.tutti.simulator.Layouts;
 import dev.tutti.simulator.cluster.ClusterLayout;
 import dev.tutti.simulator.cluster.SimulatedNode;
@@ -187,20 +185,7 @@ class StaleTransferTest {
     }
 
     private static ClusterLayout createLayout() {
-        ClusterLayout layout = Layouts.createFixedLayout(3, 3, (int) Scenario.GRACE.toSeconds());
-        ConvergenceSettings tiny = layout.settings().convergence();
-        TransferSettings limits = tiny.transfer();
-        var transfer = new TransferSettings(
-                limits.pageBytes(),
-                limits.minIngestBytes(),
-                limits.maxLoggedBytes(),
-                limits.maxIngestBytes(),
-                limits.maxMessageBytes(),
-                limits.maxRangeCount(),
-                limits.maxSessionCount(),
-                Duration.ofSeconds(10));
-        var convergence = new ConvergenceSettings(
-                true, tiny.tickInterval(), tiny.sealMargin(), tiny.maxClockOffset(), tiny.auditPeriod(), transfer);
-        return layout.withConvergence(convergence);
+        return Layouts.createFixedLayout(3, 3, (int) Scenario.GRACE.toSeconds())
+                .withTransferTimeout(Duration.ofSeconds(10));
     }
 }

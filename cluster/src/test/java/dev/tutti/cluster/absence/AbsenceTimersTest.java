@@ -1,0 +1,53 @@
+package dev.tutti.cluster.absence;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.BitSet;
+import org.junit.jupiter.api.Test;
+
+class AbsenceTimersTest {
+    private static final int NODE_ID = 3;
+
+    /** One interval is one nanosecond. */
+    private final AbsenceTimers timers = new AbsenceTimers(1);
+
+    private long nowNanos;
+
+    @Test
+    void doublesDelayAfterEachInclusionUpToLimit() {
+        for (long expectedNanos : new long[] {10, 20, 40, 80, 160, 320, 320}) {
+            assertThat(measureFlap()).isEqualTo(expectedNanos);
+        }
+    }
+
+    @Test
+    void forgetsFlapsOfNodeThatStaysUp() {
+        var _ = measureFlap();
+        nowNanos += 600;
+
+        assertThat(measureFlap()).isEqualTo(10);
+    }
+
+    @Test
+    void restartsDelayWhenNodeAnswers() {
+        timers.recordLiveness(NODE_ID, false, 0);
+        timers.recordLiveness(NODE_ID, true, 8);
+        timers.recordLiveness(NODE_ID, false, 9);
+
+        assertThat(timers.isOverdue(NODE_ID, 18)).isFalse();
+        assertThat(timers.isOverdue(NODE_ID, 19)).isTrue();
+    }
+
+    /** Takes the node down until it is excluded, includes it again, and returns the delay of the exclusion. */
+    private long measureFlap() {
+        long startNanos = nowNanos;
+        timers.recordLiveness(NODE_ID, false, nowNanos);
+        while (!timers.isOverdue(NODE_ID, nowNanos)) {
+            nowNanos++;
+        }
+        timers.recordExclusions(BitSet.valueOf(new long[] {1 << NODE_ID}), nowNanos);
+        timers.recordLiveness(NODE_ID, true, nowNanos);
+        timers.recordExclusions(new BitSet(), nowNanos);
+        return nowNanos - startNanos;
+    }
+}

@@ -1,0 +1,140 @@
+package dev.tutti.simulator.fault;
+
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.QuorumPolicy;
+import dev.tutti.simulator.cluster.SimulatedCluster;
+import dev.tutti.simulator.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps a node or a rack away until it is excluded, and reboots, restores or replaces another node meanwhile. */
+final class OutageFaults {
+    private static final Logger LOGGER = LoggerFactory.getLogger(OutageFaults.class);
+
+    /** Gossip declares a node down, and its exclusion follows, within about this many probe intervals. */
+    private static final int EXCLUSION_INTERVALS = 24;
+
+    private static final int MAX_REBOOT_COUNT = 3;
+
+    private final SimulatedCluster cluster;
+    private final FaultTimer timer;
+    private final Supervisor supervisor;
+    private final ReplicaLossFaults losses;
+    private final RandomGenerator random;
+
+    OutageFaults(SimulatedCluster cluster, FaultTimer timer, Supervisor supervisor, ReplicaLossFaults losses) {
+        this.cluster = cluster;
+        this.timer = timer;
+        this.supervisor = supervisor;
+        this.losses = losses;
+        random = cluster.getSimulation().createRandom();
+    }
+
+    /**
+     * Starts an outage if the cluster can exclude a node, and returns a time around its exclusion. Other faults that begin
+     * then meet every step of the exclusion, and the inclusion follows at a random time.
+     */
+    Duration startOutage() {
+        List<SimulatedNode> absent = drawAbsentNodes();
+        if (absent.isEmpty()) {
+            return Duration.ZERO;
+        }
+        Duration delay = cluster.getLayout()
+                .settings()
+                .cluster()
+                .probeInterval()
+                .multipliedBy(random.nextInt(EXCLUSION_INTERVALS - 6, EXCLUSION_INTERVALS + 6));
+        Optional<Runnable> loss =
+                random.nextBoolean() ? drawSurvivor(absent).flatMap(losses::prepareLoss) : Optional.empty();
+        Runnable end = random.nextBoolean() ? holdNodes(absent) : isolateNodes(absent);
+        timer.runAfter(
+                delay.toNanos(),
+                () -> timer.runLater(() -> {
+                    loss.ifPresent(Runnable::run);
+                    timer.runLater(() -> timer.runLater(end));
+                }));
+        return delay;
+    }
+
+    /**
+     * Requires that a settled cluster without other faults excludes an absent node or rack, and that other nodes then vote
+     * again by themselves after a reboot, the restore of an old disk or a replacement.
+     */
+    void checkAvailability() {
+        List<SimulatedNode> absent = drawAbsentNodes();
+        if (absent.isEmpty()) {
+            return;
+        }
+        SimulatedNode survivor = drawSurvivor(absent).orElseThrow();
+        Optional<Runnable> loss = losses.prepareLoss(survivor);
+        Runnable end = isolateNodes(absent);
+        cluster.waitUntilNone(() -> cluster.findUncoveredState(absent));
+        if (hasSpareAcceptor(absent)) {
+            loss.ifPresent(Runnable::run);
+            cluster.waitUntilNone(() -> cluster.findRangeWithoutVote(survivor));
+            for (int count = random.nextInt(MAX_REBOOT_COUNT); count >= 0; count--) {
+                SimulatedNode rebooted = drawSurvivor(absent).orElseThrow();
+                LOGGER.info("rebooting {} during the outage", rebooted);
+                rebooted.getMachine().losePower();
+                cluster.waitUntilNone(() -> cluster.findRangeWithoutVote(rebooted));
+            }
+        } else {
+            loss.ifPresent(Runnable::run);
+        }
+        end.run();
+    }
+
+    /** Returns a rack or else a node that every range can exclude, or none. */
+    private List<SimulatedNode> drawAbsentNodes() {
+        SimulatedNode node = cluster.drawNode(SimulatedNode::isServing).orElseThrow();
+        List<SimulatedNode> rack = cluster.listNodes(other -> other.getRack().equals(node.getRack()));
+        return random.nextBoolean() && canExclude(rack) ? rack : canExclude(List.of(node)) ? List.of(node) : List.of();
+    }
+
+    private boolean canExclude(List<SimulatedNode> absent) {
+        ClusterMetadata metadata = cluster.getLatestMetadata();
+        List<Integer> absentIds = absent.stream().map(SimulatedNode::getNodeId).toList();
+        int acceptorCount = metadata.getAcceptorIds().size();
+        return metadata.getNodes().size() - absent.size() > QuorumPolicy.getIntersectionCount(acceptorCount)
+                && QuorumPolicy.isMajority(countLiveAcceptors(absent), acceptorCount)
+                && metadata.countRanges(
+                                replicas -> Arrays.stream(replicas.members()).anyMatch(absentIds::contains)
+                                        && !replicas.withExcluded(absentIds::contains, _ -> true, 1)
+                                                .hasExclusion())
+                        == 0;
+    }
+
+    /** Returns whether the other acceptors can confirm an epoch to any one that reboots. */
+    private boolean hasSpareAcceptor(List<SimulatedNode> absent) {
+        return countLiveAcceptors(absent)
+                > QuorumPolicy.getIntersectionCount(
+                        cluster.getLatestMetadata().getAcceptorIds().size());
+    }
+
+    private long countLiveAcceptors(List<SimulatedNode> absent) {
+        return cluster.getLatestMetadata().getAcceptorIds().stream()
+                .filter(id -> absent.stream().noneMatch(node -> node.getNodeId() == id))
+                .count();
+    }
+
+    private Optional<SimulatedNode> drawSurvivor(List<SimulatedNode> absent) {
+        return cluster.drawNode(node -> node.isServing() && !absent.contains(node));
+    }
+
+    /** Returns the action that ends the outage. */
+    private Runnable holdNodes(List<SimulatedNode> nodes) {
+        nodes.forEach(supervisor::holdNode);
+        return () -> nodes.forEach(supervisor::releaseNode);
+    }
+
+    /** Returns the action that ends the outage. */
+    private Runnable isolateNodes(List<SimulatedNode> nodes) {
+        losses.isolateNodes(nodes);
+        return cluster.getSimulation().getNetwork()::heal;
+    }
+}
