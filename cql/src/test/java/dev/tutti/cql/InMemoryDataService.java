@@ -31,9 +31,12 @@ import dev.tutti.replication.request.ReplicaBinding;
 import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
 import dev.tutti.replication.request.WriteAcknowledgement;
+import dev.tutti.replication.request.counter.CounterRowBuilder;
+import dev.tutti.replication.request.counter.CounterUpdate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -251,12 +254,35 @@ final class InMemoryDataService implements DataService {
                 buildResult(ReadCommand.readFrom(body)).writeTo(response);
                 return response.toByteArray();
             });
+        } else if (statement.kind() == ForwardedStatement.Kind.COUNTER_UPDATE) {
+            respond(
+                    statement.key(),
+                    callback,
+                    () -> updateCounters(statement.key(), CounterUpdate.decodeBody(statement.body())));
         } else {
             failures.apply(statement.key())
                     .ifPresentOrElse(
                             callback::onFailure,
                             () -> executeConditionally(ConditionalUpdate.readFrom(body), callback));
         }
+    }
+
+    /** One of three writers takes the update. Each adds to a cell for a millisecond, and folds those of twice that age. */
+    private byte[] updateCounters(PartitionKey key, CounterUpdate update) {
+        byte[] storedRows = merger.mergeRowLists(List.copyOf(
+                partitions.getOrDefault(key, Collections.emptyNavigableMap()).values()));
+        long nowMicros = generateTimestamp();
+        var parameters = new CounterRowBuilder.Parameters(
+                1 + loop.getRandom().nextInt(3),
+                nowMicros,
+                nowMicros - 1_000,
+                update.hasDeletion() ? CounterRowBuilder.NO_FOLD : nowMicros - 2_000,
+                nowMicros);
+        var mutation = new Mutation(key, new CounterRowBuilder().buildRows(update.rows(), storedRows, parameters));
+        mutation.assignHlcTime(generateTimestamp());
+        mutations.add(mutation);
+        apply(mutation);
+        return Bytes.EMPTY;
     }
 
     private void executeConditionally(ConditionalUpdate update, RequestCallback<byte[]> callback) {

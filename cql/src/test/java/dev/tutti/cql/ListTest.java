@@ -63,7 +63,8 @@ class ListTest {
             UPDATE t SET l = [3] | [3]
             UPDATE t SET l = [] | null
             UPDATE t SET l = l + null, l = l - null | [1,2,1]
-            DELETE l[0], l[1] FROM t | [1]
+            DELETE l[0], l[1] FROM t | [2]
+            UPDATE t SET l = [0] + l, l[0] = 5, l += [2], l -= [2] | [5,1,1]
             DELETE l FROM t | null
             """)
     void appliesOperation(String statement, String expectedList) {

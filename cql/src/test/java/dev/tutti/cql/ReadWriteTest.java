@@ -200,7 +200,6 @@ class ReadWriteTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            CREATE TABLE c (k int PRIMARY KEY, n counter) | counter
             CREATE INDEX ON t (v) | secondary indexes
             CREATE MATERIALIZED VIEW w AS SELECT * FROM t | materialized views
             CREATE OR REPLACE FUNCTION f() RETURNS int LANGUAGE java AS 'return 1;' | user-defined functions

@@ -224,6 +224,7 @@ public final class DataNode {
         return callOnShards(shard -> CompletableFuture.completedFuture(new ShardStatus(
                 shard.coordinator().getStatistics(),
                 shard.transactions().getStatistics(),
+                shard.coordinator().counters().getStatistics(),
                 shard.context().convergence().getStatus(),
                 shard.context().storageMaintenance().getStatistics())));
     }

@@ -6,6 +6,7 @@ import dev.tutti.simulator.fault.FaultProfile;
 import dev.tutti.simulator.fault.FaultSchedule;
 import dev.tutti.simulator.fault.LongStall;
 import dev.tutti.simulator.model.History;
+import dev.tutti.simulator.statement.AdditionWorkload;
 import dev.tutti.simulator.statement.ClientClockWorkload;
 import dev.tutti.simulator.statement.LargeResponseWorkload;
 import dev.tutti.simulator.statement.StatementWorkload;
@@ -83,6 +84,11 @@ public final class SeededRun {
                 random.nextInt(2, random.nextInt(4) == 0 ? 100 : 20),
                 Duration.ofMillis(random.nextInt(25, 150)));
         workload.start();
+        var additions = new AdditionWorkload(cluster, profile != FaultProfile.TIMED_PROOFS);
+        boolean runsAdditions = random.nextInt(3) == 0;
+        if (runsAdditions) {
+            additions.start();
+        }
         var recovery = new RecoveryCheck(cluster, workload);
         var faults = new FaultSchedule(cluster, profile);
         var statements = new StatementWorkload(cluster);
@@ -121,6 +127,7 @@ public final class SeededRun {
         clientClocks.stop();
         transactions.stop();
         largeResponses.stop();
+        additions.stop();
         recovery.requireConvergence();
         largeResponses.requireRecovery();
         if (runsStatements) {
@@ -130,6 +137,9 @@ public final class SeededRun {
         history.check();
         if (runsTransactions) {
             transactions.requireRecovery();
+        }
+        if (runsAdditions) {
+            additions.requireRecovery();
         }
         recovery.requireWritesThroughEveryNode();
         if (random.nextInt(RUNS_PER_OUTAGE_CHECK) == 0) {

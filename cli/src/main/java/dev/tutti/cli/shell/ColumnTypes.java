@@ -2,7 +2,6 @@ package dev.tutti.cli.shell;
 
 import com.datastax.oss.driver.api.core.cql.ColumnDefinitions;
 import com.datastax.oss.driver.api.core.type.DataType;
-import com.datastax.oss.driver.api.core.type.DataTypes;
 import com.datastax.oss.driver.api.core.type.ListType;
 import com.datastax.oss.driver.api.core.type.MapType;
 import com.datastax.oss.driver.api.core.type.SetType;
@@ -46,7 +45,7 @@ final class ColumnTypes {
                         .toList());
             case UserDefinedType userType -> convertUserType(userType);
             default -> {
-                String name = type.equals(DataTypes.COUNTER) ? "bigint" : type.asCql(false, true);
+                String name = type.asCql(false, true);
                 yield NativeType.findByName(name)
                         .orElseThrow(() -> new CommandException("the type " + name + " is not supported"));
             }

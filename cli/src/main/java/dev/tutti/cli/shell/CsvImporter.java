@@ -6,6 +6,7 @@ import com.datastax.oss.driver.api.core.DriverException;
 import com.datastax.oss.driver.api.core.cql.BoundStatementBuilder;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.metadata.schema.ColumnMetadata;
+import com.datastax.oss.driver.api.core.type.DataTypes;
 import dev.tutti.cli.shell.PendingWrites.WriteException;
 import dev.tutti.cli.support.CommandException;
 import dev.tutti.cli.support.Errors;
@@ -21,9 +22,12 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import me.tongfei.progressbar.ProgressBar;
 import org.jspecify.annotations.Nullable;
@@ -37,12 +41,14 @@ final class CsvImporter {
     private final ConsistencyLevel consistency;
     private final CopyStatement copy;
     private final PendingWrites pendingWrites;
+    private final boolean hasCounters;
 
     CsvImporter(CqlSession session, ConsistencyLevel consistency, CopyStatement copy, PendingWrites pendingWrites) {
         this.session = session;
         this.consistency = consistency;
         this.copy = copy;
         this.pendingWrites = pendingWrites;
+        hasCounters = copy.table().getColumns().values().stream().anyMatch(CsvImporter::isCounter);
     }
 
     /** Returns the number of rows written. */
@@ -87,11 +93,16 @@ final class CsvImporter {
 
     private void writeRows(CsvRowReader reader) throws IOException, WriteException {
         List<ColumnMetadata> columns = reader.getColumns();
-        List<Integer> allIndexes = IntStream.range(0, columns.size()).boxed().toList();
+        // An UPDATE binds its counters before its key.
+        List<Integer> allIndexes = IntStream.range(0, columns.size())
+                .boxed()
+                .sorted(Comparator.comparing(index -> !isCounter(columns.get(index))))
+                .toList();
         List<Integer> partitionIndexes = allIndexes.stream()
                 .filter(index -> reader.isPartitionLevel(columns.get(index)))
                 .toList();
         var inserts = new HashMap<List<Integer>, PreparedStatement>();
+        List<@Nullable ByteBuffer> previousPartition = List.of();
         for (var row = reader.readRow(); row.isPresent(); row = reader.readRow()) {
             List<@Nullable ByteBuffer> values = row.get();
             List<Integer> indexes = reader.isStaticOnly(values) ? partitionIndexes : allIndexes;
@@ -100,15 +111,29 @@ final class CsvImporter {
                     _ -> prepareInsert(indexes.stream().map(columns::get).toList()));
             BoundStatementBuilder statement = insert.boundStatementBuilder().setConsistencyLevel(consistency);
             long byteCount = 0;
+            // Each exported row of a partition repeats its static counters, which must be added once.
+            boolean skipsStaticColumns = false;
+            if (hasCounters) {
+                List<@Nullable ByteBuffer> partition =
+                        partitionIndexes.stream().map(values::get).toList();
+                skipsStaticColumns = partition.equals(previousPartition);
+                previousPartition = partition;
+            }
             for (int index = 0; index < indexes.size(); index++) {
                 // Null values stay unset, so that they write no tombstones.
                 ByteBuffer value = values.get(indexes.get(index));
-                if (value != null) {
+                if (value != null
+                        && !(skipsStaticColumns
+                                && columns.get(indexes.get(index)).isStatic())) {
                     statement = statement.setBytesUnsafe(index, value);
                     byteCount += Integer.BYTES + value.remaining();
                 }
             }
-            pendingWrites.sendWrite(reader.getLineNumber(), statement.build());
+            if (hasCounters) {
+                pendingWrites.sendIncrement(reader.getLineNumber(), statement.build());
+            } else {
+                pendingWrites.sendWrite(reader.getLineNumber(), statement.build());
+            }
             if (byteCount > MAX_PIPELINED_ROW_BYTES) {
                 pendingWrites.awaitAllWrites();
             }
@@ -117,12 +142,8 @@ final class CsvImporter {
 
     private PreparedStatement prepareInsert(List<ColumnMetadata> columns) {
         // The driver caches statements by their text, with the types that the table had at the time.
-        String text = "INSERT INTO %s (%s) VALUES (%s) USING TIMESTAMP ? /* %s */"
-                .formatted(
-                        copy.getQualifiedTableName(),
-                        CopyStatement.joinNames(columns),
-                        String.join(", ", Collections.nCopies(columns.size(), "?")),
-                        UUID.randomUUID());
+        String text =
+                (hasCounters ? formatUpdate(columns) : formatInsert(columns)) + " /* " + UUID.randomUUID() + " */";
         PreparedStatement insert = Retries.executeWithRetries(() -> session.prepare(text));
         for (int index = 0; index < columns.size(); index++) {
             ColumnMetadata column = columns.get(index);
@@ -131,6 +152,35 @@ final class CsvImporter {
             }
         }
         return insert;
+    }
+
+    private String formatInsert(List<ColumnMetadata> columns) {
+        return "INSERT INTO %s (%s) VALUES (%s) USING TIMESTAMP ?"
+                .formatted(
+                        copy.getQualifiedTableName(),
+                        CopyStatement.joinNames(columns),
+                        String.join(", ", Collections.nCopies(columns.size(), "?")));
+    }
+
+    private String formatUpdate(List<ColumnMetadata> columns) {
+        Map<Boolean, List<String>> namesByIsCounter = columns.stream()
+                .collect(Collectors.partitioningBy(
+                        CsvImporter::isCounter,
+                        Collectors.mapping(column -> column.getName().asCql(false), Collectors.toList())));
+        List<String> counters = namesByIsCounter.getOrDefault(true, List.of());
+        if (counters.isEmpty()) {
+            throw new CommandException(
+                    "an import into " + copy.getQualifiedTableName() + " needs one of its counter columns");
+        }
+        return "UPDATE %s SET %s WHERE %s = ?"
+                .formatted(
+                        copy.getQualifiedTableName(),
+                        counters.stream().map(name -> name + " += ?").collect(Collectors.joining(", ")),
+                        String.join(" = ? AND ", namesByIsCounter.getOrDefault(false, List.of())));
+    }
+
+    private static boolean isCounter(ColumnMetadata column) {
+        return column.getType().equals(DataTypes.COUNTER);
     }
 
     private CommandException createError(String message, Exception cause) throws WriteException {

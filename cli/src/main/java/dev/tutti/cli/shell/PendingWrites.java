@@ -4,6 +4,7 @@ import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.DriverException;
 import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
 import com.datastax.oss.driver.api.core.cql.BoundStatement;
+import dev.tutti.bench.client.DriverErrors;
 import dev.tutti.cli.support.Errors;
 import dev.tutti.cli.support.Quantities;
 import dev.tutti.cli.support.Sessions;
@@ -41,7 +42,7 @@ final class PendingWrites {
 
     /** @param statement its last variable, which this method sets, is that of USING TIMESTAMP */
     void sendWrite(long lineNumber, BoundStatement statement) throws WriteException {
-        awaitWrites(MAX_IN_FLIGHT_WRITES - 1);
+
         // All attempts write with one timestamp, or a retry would overwrite a later line. The driver draws a default
         // timestamp per attempt, by which the server checks this machine's clock.
         BoundStatement repeatable = statement
@@ -52,8 +53,18 @@ final class PendingWrites {
                 // grace period.
                 .setExecutionProfileName(Sessions.SPECULATIVE_PROFILE)
                 .setIdempotent(true);
+        send(lineNumber, repeatable);
+    }
+
+    /** Sends a counter update, which is repeated only after an error that promises that it was not applied. */
+    void sendIncrement(long lineNumber, BoundStatement statement) throws WriteException {
+        send(lineNumber, statement.setIdempotent(false));
+    }
+
+    private void send(long lineNumber, BoundStatement statement) throws WriteException {
+        awaitWrites(MAX_IN_FLIGHT_WRITES - 1);
         writes.add(new PendingWrite(
-                lineNumber, repeatable, session.executeAsync(repeatable).toCompletableFuture()));
+                lineNumber, statement, session.executeAsync(statement).toCompletableFuture()));
     }
 
     /** Returns the number of all acknowledged rows. */
@@ -82,11 +93,23 @@ final class PendingWrites {
     private void awaitAcknowledgement(PendingWrite write) {
         try {
             hasAbandonedAttempt |= write.result().join().getExecutionInfo().getSpeculativeExecutionCount() > 0;
-        } catch (CompletionException _) {
+        } catch (CompletionException e) {
+            if (Boolean.FALSE.equals(write.statement().isIdempotent())) {
+                repeatIfRefused(write.statement(), e);
+                return;
+            }
             hasAbandonedAttempt = true;
             // Even Invalid gets one more attempt: the network may have delayed the first past cql.max_timestamp_lag.
             Retries.executeWithRetries(() -> session.execute(write.statement()));
         }
+    }
+
+    private void repeatIfRefused(BoundStatement increment, CompletionException failure) {
+        if (!DriverErrors.isRefusal(failure)) {
+            throw failure.getCause() instanceof DriverException cause ? cause : failure;
+        }
+        Retries.executeWithRetries(
+                () -> session.execute(increment), error -> Retries.isTransient(error) && DriverErrors.isRefusal(error));
     }
 
     /** Waits for the later writes, so that none is sent or retried after the report. */

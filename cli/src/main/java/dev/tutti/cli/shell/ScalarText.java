@@ -89,7 +89,7 @@ final class ScalarText {
             case ASCII, TEXT -> new String(value, UTF_8);
             case BLOB -> "0x" + HexFormat.of().formatHex(value);
             case BOOLEAN -> Boolean.toString(value[0] != 0);
-            case TINYINT, SMALLINT, INT, BIGINT, VARINT -> new BigInteger(value).toString();
+            case TINYINT, SMALLINT, INT, BIGINT, COUNTER, VARINT -> new BigInteger(value).toString();
             case DECIMAL -> decodeValue(TypeCodecs.DECIMAL, buffer).toString();
             case FLOAT -> Float.toString(buffer.getFloat());
             case DOUBLE -> Double.toString(buffer.getDouble());
@@ -127,7 +127,7 @@ final class ScalarText {
             case TINYINT -> encodeValue(TypeCodecs.TINYINT, Byte.valueOf(text));
             case SMALLINT -> encodeValue(TypeCodecs.SMALLINT, Short.valueOf(text));
             case INT -> Values.ofInt(Integer.parseInt(text));
-            case BIGINT -> Values.ofLong(Long.parseLong(text));
+            case BIGINT, COUNTER -> Values.ofLong(Long.parseLong(text));
             case VARINT -> new BigInteger(text).toByteArray();
             case DECIMAL -> encodeValue(TypeCodecs.DECIMAL, new BigDecimal(text));
             case FLOAT -> encodeValue(TypeCodecs.FLOAT, requireRange(Float.valueOf(text), text));

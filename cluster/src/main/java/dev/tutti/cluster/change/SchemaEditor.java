@@ -10,6 +10,7 @@ import dev.tutti.cluster.change.SchemaChange.ColumnDefinition;
 import dev.tutti.cluster.metadata.ColumnKind;
 import dev.tutti.cluster.metadata.ColumnMetadata;
 import dev.tutti.cluster.metadata.ColumnTypeNames;
+import dev.tutti.cluster.metadata.CounterPolicy;
 import dev.tutti.cluster.metadata.GracePolicy;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.RangeTable;
@@ -176,7 +177,8 @@ record SchemaEditor(MetadataBuilder builder) {
             List<Integer> droppedIds,
             List<ColumnDrop> drops,
             TableOptions options) {
-        var policy = new GracePolicy(computeGraceMicros(options), builder.wallMicros, Long.MIN_VALUE);
+        checkCounters(columns, options);
+        var policy = new GracePolicy(computeGraceMicros(columns, options), builder.wallMicros, Long.MIN_VALUE);
         int id = builder.nextTableId++;
         builder.tables.put(
                 id,
@@ -203,6 +205,8 @@ record SchemaEditor(MetadataBuilder builder) {
             if (ColumnTypeNames.isNonFrozenList(column.type())
                     || ColumnTypeNames.findNonFrozenUserType(column.type()).isPresent()) {
                 requireFeature(ClusterFeature.NON_FROZEN_COLUMNS, column);
+            } else if (ColumnTypeNames.isCounter(column.type())) {
+                requireFeature(ClusterFeature.COUNTERS, column);
             }
         }
     }
@@ -323,7 +327,9 @@ record SchemaEditor(MetadataBuilder builder) {
             List<Integer> droppedIds,
             List<ColumnDrop> drops,
             TableOptions options) {
-        GracePolicy policy = table.gracePolicy().withGrace(computeGraceMicros(options), builder.confirmedMicros);
+        checkCounters(columns, options);
+        GracePolicy policy =
+                table.gracePolicy().withGrace(computeGraceMicros(columns, options), builder.confirmedMicros);
         putTable(table, columns, droppedIds, drops, options, policy);
     }
 
@@ -349,12 +355,31 @@ record SchemaEditor(MetadataBuilder builder) {
                         builder.epoch));
     }
 
-    private long computeGraceMicros(TableOptions options) {
+    private static void checkCounters(List<ColumnMetadata> columns, TableOptions options) {
+        if (TableMetadata.hasCounters(columns)) {
+            require(
+                    columns.stream()
+                            .allMatch(
+                                    column -> column.kind().isPrimaryKey() != ColumnTypeNames.isCounter(column.type())),
+                    INVALID,
+                    "in a table with a counter, the columns outside the primary key must be counters, and no others");
+            require(
+                    options.defaultTtlSeconds() == 0,
+                    INVALID,
+                    "a table with counters cannot have a default_time_to_live");
+        }
+    }
+
+    private long computeGraceMicros(List<ColumnMetadata> columns, TableOptions options) {
         int graceSeconds = options.gcGraceSeconds();
         require(graceSeconds >= 0, INVALID, "gc_grace_seconds=" + graceSeconds + " must not be negative");
-        return options.isInImportMode()
-                ? GracePolicy.ENDLESS_GRACE_MICROS
-                : TimeUnit.SECONDS.toMicros(Math.max(graceSeconds, builder.identity.minGraceSeconds()));
+        if (options.isInImportMode()) {
+            return GracePolicy.ENDLESS_GRACE_MICROS;
+        }
+        long graceMicros = TimeUnit.SECONDS.toMicros(Math.max(graceSeconds, builder.identity.minGraceSeconds()));
+        return TableMetadata.hasCounters(columns)
+                ? Math.max(graceMicros, CounterPolicy.of(builder.identity).getMinGraceMicros())
+                : graceMicros;
     }
 
     private static boolean containsColumn(List<ColumnMetadata> columns, String name) {

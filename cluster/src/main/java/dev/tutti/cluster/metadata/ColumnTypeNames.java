@@ -38,6 +38,10 @@ public final class ColumnTypeNames {
         return name.matches() && !NATIVE_NAMES.contains(cqlType) ? Optional.of(name.group(1)) : Optional.empty();
     }
 
+    public static boolean isCounter(String cqlType) {
+        return cqlType.equals("counter");
+    }
+
     public static boolean isNonFrozenList(String cqlType) {
         return cqlType.startsWith("list<");
     }

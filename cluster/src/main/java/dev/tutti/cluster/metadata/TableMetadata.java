@@ -50,6 +50,14 @@ public record TableMetadata(
                 id, uuid, keyspaceId, name, columns, droppedColumnIds, columnDrops, options, gracePolicy, epoch);
     }
 
+    public boolean hasCounters() {
+        return hasCounters(columns);
+    }
+
+    public static boolean hasCounters(List<ColumnMetadata> columns) {
+        return columns.stream().anyMatch(column -> ColumnTypeNames.isCounter(column.type()));
+    }
+
     public RestoreState getRestoreState() {
         return RestoreState.parseComment(options.comment());
     }

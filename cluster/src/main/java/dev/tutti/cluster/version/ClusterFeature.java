@@ -28,6 +28,8 @@ public enum ClusterFeature {
     MEMBER_HISTORY(5),
     /** A column can be a list or a user-defined type that is not frozen. */
     NON_FROZEN_COLUMNS(5),
+    /** A column can be a counter. */
+    COUNTERS(5),
     /** Replicas have {@link dev.tutti.cluster.metadata.InternalTable}s, take forwarded statements, and vote on conditional ones. */
     LIGHTWEIGHT_TRANSACTIONS(5);
 

@@ -3,7 +3,10 @@ package dev.tutti.core.data;
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 
 /** The regular rows whose keys are at or above start and below end. */
 public record RowSlice(byte[] start, byte[] end) {
@@ -16,6 +19,20 @@ public record RowSlice(byte[] start, byte[] end) {
 
     public static RowSlice ofPrefix(byte[] keyPrefix) {
         return new RowSlice(keyPrefix, RowKeys.computePrefixEnd(keyPrefix));
+    }
+
+    /** Returns ascending, disjoint slices with the same rows as slices, which it sorts. */
+    public static List<RowSlice> mergeOverlapping(List<RowSlice> slices) {
+        slices.sort(Comparator.comparing(RowSlice::start, Bytes::compareKeys));
+        var merged = new ArrayList<RowSlice>();
+        for (RowSlice slice : slices) {
+            if (merged.isEmpty() || Bytes.compareKeys(merged.getLast().end, slice.start) < 0) {
+                merged.add(slice);
+            } else if (!merged.getLast().contains(slice)) {
+                merged.add(new RowSlice(merged.removeLast().start, slice.end));
+            }
+        }
+        return merged;
     }
 
     public boolean isSingleRow() {

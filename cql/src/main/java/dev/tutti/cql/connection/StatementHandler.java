@@ -23,6 +23,7 @@ import dev.tutti.cql.statement.CompiledStatement;
 import dev.tutti.cql.statement.StatementCache;
 import dev.tutti.cql.statement.StatementId;
 import dev.tutti.cql.write.BatchPlan;
+import dev.tutti.cql.write.BatchType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -34,9 +35,6 @@ final class StatementHandler {
     /** Longer text is compiled on another thread, because parsing takes up to 1 microsecond per character. */
     private static final int MAX_INLINE_TEXT_LENGTH = 4_096;
 
-    private static final int LOGGED_BATCH = 0;
-    private static final int UNLOGGED_BATCH = 1;
-    private static final int COUNTER_BATCH = 2;
     private static final int TEXT_ENTRY = 0;
     private static final int PREPARED_ENTRY = 1;
 
@@ -159,12 +157,7 @@ final class StatementHandler {
     }
 
     private Planner decodeBatch(StatementContext context, ByteReader body) {
-        boolean isLogged = switch (body.readUnsignedByte()) {
-            case LOGGED_BATCH -> true;
-            case UNLOGGED_BATCH -> false;
-            case COUNTER_BATCH -> throw CqlException.unsupported("counter batches");
-            default -> throw CqlException.protocol("Unknown batch type");
-        };
+        BatchType type = BatchType.fromCode(body.readUnsignedByte());
         int entryCount = body.readUnsignedShort();
         BatchPlan.checkStatementCount(entryCount);
         var entries = new ArrayList<BatchEntry>();
@@ -172,10 +165,10 @@ final class StatementHandler {
             entries.add(readBatchEntry(body));
         }
         context.setOptions(QueryOptions.readForBatch(body));
-        return attempt -> executeBatch(attempt, isLogged, entries);
+        return attempt -> executeBatch(attempt, type, entries);
     }
 
-    private void executeBatch(StatementAttempt attempt, boolean isLogged, List<BatchEntry> entries) {
+    private void executeBatch(StatementAttempt attempt, BatchType type, List<BatchEntry> entries) {
         begin(attempt, RequestKind.WRITE, BatchPlan.DESCRIPTION);
         List<Supplier<BoundStatement>> binders =
                 entries.stream().map(entry -> entry.resolver().get()).toList();
@@ -183,7 +176,7 @@ final class StatementHandler {
                 attempt,
                 entries.stream().mapToLong(BatchEntry::textLength).sum(),
                 () -> binders.stream().map(Supplier::get).toList(),
-                bound -> BatchPlan.executeAll(attempt, isLogged, bound));
+                bound -> BatchPlan.executeAll(attempt, type, bound));
     }
 
     /**

@@ -4,6 +4,7 @@ import dev.tutti.cluster.change.ChangeFailedException.Reason;
 import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.cluster.change.SchemaChange.ColumnDefinition;
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.ColumnTypeNames;
 import dev.tutti.cluster.metadata.Role.Permission;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cql.execution.Plan;
@@ -160,8 +161,25 @@ public final class SchemaStatements {
         if (table != null) {
             TableDefinition.checkStaticColumns(columns, !table.getClustering().isEmpty());
             TableDefinition.checkColumnCount(table.getColumns().size() + columns.size());
+            checkAddedCounters(table, columns);
         }
         return columns;
+    }
+
+    /** A table that has lost all columns outside its key may take either kind. */
+    private static void checkAddedCounters(Table table, List<ColumnDefinition> columns) {
+        if (!table.getMetadata().droppedColumnIds().isEmpty()
+                && table.getColumns().stream().allMatch(column -> column.kind().isPrimaryKey())) {
+            return;
+        }
+        for (ColumnDefinition column : columns) {
+            if (ColumnTypeNames.isCounter(column.type()) != table.hasCounters()) {
+                throw new CqlException(
+                        ErrorCode.CONFIG_ERROR,
+                        "Cannot add column " + column.name() + " of type " + column.type() + " to " + table
+                                + ": the columns outside a primary key are either all counters, or none is");
+            }
+        }
     }
 
     public Plan compileDropTable(DropTableContext statement) {

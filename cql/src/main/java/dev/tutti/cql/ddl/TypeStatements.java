@@ -19,6 +19,7 @@ import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.cql.protocol.SchemaEvent;
 import dev.tutti.cql.schema.TableDefinition;
 import dev.tutti.cql.term.Compilation;
+import dev.tutti.cql.types.NativeType;
 import dev.tutti.cql.types.UserType;
 import java.util.List;
 import org.antlr.v4.runtime.ParserRuleContext;
@@ -89,6 +90,9 @@ public final class TypeStatements {
                 TypeResolver.resolve(definition.type(), compilation.getCatalog().getTypes(keyspaceName));
         if (type instanceof UserType && type.isMultiCell()) {
             throw CqlException.invalid("A field cannot have a non-frozen user-defined type: use " + type.freeze());
+        }
+        if (type == NativeType.COUNTER) {
+            throw CqlException.invalid("A field cannot be a counter");
         }
         // The printed form spells out implicit frozen<>, and must still be within the parser's nesting limit.
         StatementParser.parseType(type.toString());

@@ -12,7 +12,8 @@ public final class Failures {
     public enum WriteType {
         SIMPLE,
         UNLOGGED_BATCH,
-        CAS
+        CAS,
+        COUNTER
     }
 
     private Failures() {}

@@ -14,6 +14,7 @@ import dev.tutti.cql.schema.Table;
 import dev.tutti.cql.types.CollectionType;
 import dev.tutti.cql.types.CqlType;
 import dev.tutti.cql.types.UserType;
+import dev.tutti.replication.request.counter.CounterCells;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -242,14 +243,27 @@ public final class RowView {
             return;
         }
         int fieldOffset = Wire.beginBytes(output);
-        boolean hasCell = column.type() instanceof UserType type
-                ? writeFields(column, type, output, this::writeCellValue)
-                : writeCollection(column, (CollectionType) column.type(), output);
+        boolean hasCell = switch (column.type()) {
+            case UserType type -> writeFields(column, type, output, this::writeCellValue);
+            case CollectionType type -> writeCollection(column, type, output);
+            default -> writeCounter(column, output);
+        };
         Wire.endBytes(output, fieldOffset);
         if (!hasCell) {
             output.truncate(fieldOffset);
             output.writeInt(Wire.NULL_LENGTH);
         }
+    }
+
+    /** Returns whether the counter has a cell. */
+    private boolean writeCounter(Column column, ByteWriter output) {
+        long sum = 0;
+        boolean hasCell = false;
+        for (openCells(column); nextCell(column); hasCell = true) {
+            sum += CounterCells.getSum(atom);
+        }
+        output.writeLong(sum);
+        return hasCell;
     }
 
     private void writeCellValue(AtomCursor cell, ByteWriter output) {

@@ -30,7 +30,7 @@ public final class TypeResolver {
     }
 
     public static boolean isBuiltIn(String name) {
-        return NativeType.findByName(name).isPresent() || name.equals("counter");
+        return NativeType.findByName(name).isPresent();
     }
 
     private static CqlType resolve(TypeContext syntax, UserTypes userTypes, boolean isFrozen) {
@@ -38,7 +38,7 @@ public final class TypeResolver {
             throw CqlException.unsupported("custom types");
         }
         String name = syntax.SET() != null ? "set" : Syntax.getName(syntax.name);
-        if (name.equals("counter") || (name.equals("vector") && !syntax.type().isEmpty())) {
+        if (name.equals("vector") && !syntax.type().isEmpty()) {
             throw CqlException.unsupported(name + " columns");
         }
         if (syntax.type().isEmpty()) {
@@ -57,6 +57,9 @@ public final class TypeResolver {
         List<CqlType> parameters = syntax.type().stream()
                 .map(parameter -> resolve(parameter, userTypes, freezesParameters))
                 .toList();
+        if (parameters.contains(NativeType.COUNTER) && !name.equals("frozen")) {
+            throw CqlException.invalid("A counter is not allowed inside another type: " + syntax.getText());
+        }
         CqlType first = parameters.getFirst();
         return switch (name) {
             case "frozen" -> {

@@ -131,7 +131,7 @@ public final class RestrictionCompiler {
             throw CqlException.invalid(
                     "Column " + column + " of the non-frozen type " + type + " cannot be restricted");
         }
-        if (column.type().isMultiCell()) {
+        if (column.type() instanceof CollectionType type && type.isMultiCell()) {
             throw CqlException.invalid(
                     "The non-frozen collection " + column + " can only be restricted by CONTAINS or a map entry");
         }

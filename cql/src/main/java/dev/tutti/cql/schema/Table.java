@@ -34,6 +34,7 @@ public final class Table {
     private final List<Column> partitionKey;
     private final List<Column> clustering;
     private final int columnIdLimit;
+    private final boolean hasCounters;
 
     public Table(String keyspaceName, TableMetadata metadata, TypeScope types) {
         this.types = types;
@@ -55,6 +56,7 @@ public final class Table {
                         .thenComparing(column -> Values.ofText(column.name()), Arrays::compareUnsigned))
                 .toList();
         columns.forEach(column -> columnsByName.put(column.name(), column));
+        hasCounters = metadata.hasCounters();
         partitionKey = getColumns(ColumnKind.PARTITION_KEY);
         clustering = getColumns(ColumnKind.CLUSTERING);
         columnIdLimit = columns.stream().mapToInt(Column::id).max().orElseThrow() + 1;
@@ -107,6 +109,11 @@ public final class Table {
 
     public List<Column> getClustering() {
         return clustering;
+    }
+
+    /** If so, all columns outside the primary key are counters. */
+    public boolean hasCounters() {
+        return hasCounters;
     }
 
     /** Returns a number above every column's id. */

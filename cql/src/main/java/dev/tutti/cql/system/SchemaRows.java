@@ -23,6 +23,8 @@ final class SchemaRows {
     private static final CollectionType TEXT_MAP = CollectionType.mapOf(NativeType.TEXT, NativeType.TEXT);
     private static final byte[] TABLE_FLAGS =
             CollectionType.setOf(NativeType.TEXT).join(List.of(Values.ofText("compound")));
+    private static final byte[] COUNTER_TABLE_FLAGS =
+            CollectionType.setOf(NativeType.TEXT).join(List.of(Values.ofText("compound"), Values.ofText("counter")));
 
     /** Cassandra's defaults for the options that have no effect here. Some drivers fail on null values. */
     private static final Map<String, byte[]> TUNING_OPTIONS = Map.ofEntries(
@@ -61,7 +63,7 @@ final class SchemaRows {
                     "keyspace_name", Values.ofText(table.getKeyspaceName()),
                     "table_name", Values.ofText(table.getName()),
                     "id", Values.ofUuid(table.getMetadata().uuid()),
-                    "flags", TABLE_FLAGS,
+                    "flags", table.hasCounters() ? COUNTER_TABLE_FLAGS : TABLE_FLAGS,
                     "comment", Values.ofText(options.comment()),
                     "default_time_to_live", Values.ofInt(options.defaultTtlSeconds()),
                     "gc_grace_seconds", Values.ofInt(options.gcGraceSeconds())));

@@ -13,6 +13,7 @@ import dev.tutti.cql.types.CollectionType;
 import dev.tutti.cql.types.NativeType;
 import dev.tutti.cql.types.UserType;
 import dev.tutti.cql.types.Values;
+import dev.tutti.replication.request.counter.CounterCells;
 import org.jspecify.annotations.Nullable;
 
 /** WRITETIME and TTL. Of a column that is not frozen, each is a list with one item per element or field. */
@@ -47,10 +48,14 @@ enum CellProperty {
         }
         boolean isMultiCell = column.type().isMultiCell();
         int selectedIndex = fieldIndex;
-        boolean isList = isMultiCell && selectedIndex < 0;
+        boolean isCounter = column.type() == NativeType.COUNTER;
+        boolean isList = isMultiCell && !isCounter && selectedIndex < 0;
         Term term = attempt -> {
             RowView row = attempt.getShard().getRowView();
             attempt.getBudget().addWork(row.estimateSearchCost(column));
+            if (isCounter) {
+                return this == WRITETIME ? findLastIncrement(row, column) : null;
+            }
             if (isList) {
                 return computeList(attempt, row, column);
             }
@@ -63,6 +68,14 @@ enum CellProperty {
         };
         return new TypedTerm(
                 term, isList ? CollectionType.listOf(type) : type, functionName + "(" + argument.name() + ")");
+    }
+
+    private static byte @Nullable [] findLastIncrement(RowView row, Column counter) {
+        long updateMicros = 0;
+        for (AtomCursor cell = row.openCells(counter); row.nextCell(counter); ) {
+            updateMicros = Math.max(updateMicros, CounterCells.getUpdateMicros(cell));
+        }
+        return updateMicros == 0 ? null : Values.ofLong(updateMicros);
     }
 
     private byte @Nullable [] computeList(StatementAttempt attempt, RowView row, Column column) {

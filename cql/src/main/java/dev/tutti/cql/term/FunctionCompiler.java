@@ -231,7 +231,7 @@ final class FunctionCompiler {
                         ? value -> encodeInstant(decodeInstant(value, source), target)
                         : null;
             default ->
-                Numbers.isNumeric(source) && Numbers.isNumeric(target)
+                Numbers.isNumeric(source) && Numbers.isNumeric(target) && target != NativeType.COUNTER
                         ? value -> Numbers.encode(target, Numbers.decodeOperand(source, value))
                         : null;
         };

@@ -38,7 +38,19 @@ public record Literal(Kind kind, String text) {
     /** The lexical forms, each with the types to which it can be assigned. */
     public enum Kind {
         STRING(ASCII, TEXT, INET, DATE, TIME, TIMESTAMP),
-        INTEGER(TINYINT, SMALLINT, INT, BIGINT, VARINT, NativeType.FLOAT, DOUBLE, DECIMAL, DATE, TIME, TIMESTAMP),
+        INTEGER(
+                TINYINT,
+                SMALLINT,
+                INT,
+                BIGINT,
+                NativeType.COUNTER,
+                VARINT,
+                NativeType.FLOAT,
+                DOUBLE,
+                DECIMAL,
+                DATE,
+                TIME,
+                TIMESTAMP),
         FLOAT(NativeType.FLOAT, DOUBLE, DECIMAL),
         BOOLEAN(NativeType.BOOLEAN),
         UUID(NativeType.UUID, TIMEUUID),
@@ -101,7 +113,7 @@ public record Literal(Kind kind, String text) {
             case SMALLINT ->
                 new ByteWriter(Short.BYTES).writeShort(Short.parseShort(text)).toByteArray();
             case INT -> Values.ofInt(Integer.parseInt(text));
-            case BIGINT -> Values.ofLong(Long.parseLong(text));
+            case BIGINT, COUNTER -> Values.ofLong(Long.parseLong(text));
             case VARINT -> new BigInteger(text).toByteArray();
             case DECIMAL -> Values.ofDecimal(new BigDecimal(text));
             case FLOAT -> Values.ofInt(Float.floatToIntBits(Float.parseFloat(text)));

@@ -8,6 +8,7 @@ import dev.tutti.cql.protocol.Utf8;
 import dev.tutti.cql.protocol.Wire;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.UUID;
 
 /** The scalar types. As in Cassandra, most of them also have an empty value, which sorts first. */
 public enum NativeType implements CqlType {
@@ -15,6 +16,7 @@ public enum NativeType implements CqlType {
     BIGINT(0x02, 8, ScalarOrder.SIGNED),
     BLOB(0x03, -1, ScalarOrder.BYTES),
     BOOLEAN(0x04, 1, ScalarOrder.BOOLEAN),
+    COUNTER(0x05, 8, ScalarOrder.SIGNED),
     DECIMAL(0x06, -1, ScalarOrder.DECIMAL),
     DOUBLE(0x07, 8, ScalarOrder.FLOATING_POINT),
     FLOAT(0x08, 4, ScalarOrder.FLOATING_POINT),
@@ -74,7 +76,7 @@ public enum NativeType implements CqlType {
             case DURATION -> Durations.isValid(value);
             case TIMEUUID -> length == 0 || (length == fixedLength && TimeUuids.isTimeBased(Bytes.getLong(value, 0)));
             case DATE, TIME, SMALLINT, TINYINT -> length == fixedLength;
-            case BIGINT, BOOLEAN, DOUBLE, FLOAT, INT, TIMESTAMP, UUID -> length == fixedLength || length == 0;
+            case BIGINT, COUNTER, BOOLEAN, DOUBLE, FLOAT, INT, TIMESTAMP, UUID -> length == fixedLength || length == 0;
         };
     }
 
@@ -107,6 +109,12 @@ public enum NativeType implements CqlType {
     @Override
     public boolean contains(NativeType leafType) {
         return this == leafType;
+    }
+
+    /** A counter has a cell for each writer. */
+    @Override
+    public boolean isMultiCell() {
+        return this == COUNTER;
     }
 
     @Override

@@ -19,7 +19,7 @@ public final class Numbers {
     public static boolean isNumeric(CqlType type) {
         return type instanceof NativeType nativeType
                 && switch (nativeType) {
-                    case TINYINT, SMALLINT, INT, BIGINT, VARINT, FLOAT, DOUBLE, DECIMAL -> true;
+                    case TINYINT, SMALLINT, INT, BIGINT, COUNTER, VARINT, FLOAT, DOUBLE, DECIMAL -> true;
                     default -> false;
                 };
     }
@@ -49,7 +49,7 @@ public final class Numbers {
         }
         return switch (type) {
             case INT -> Integer.valueOf(Bytes.getInt(value, 0));
-            case BIGINT -> Long.valueOf(Bytes.getLong(value, 0));
+            case BIGINT, COUNTER -> Long.valueOf(Bytes.getLong(value, 0));
             case FLOAT -> Float.valueOf(Float.intBitsToFloat(Bytes.getInt(value, 0)));
             case DOUBLE -> Double.valueOf(Double.longBitsToDouble(Bytes.getLong(value, 0)));
             case DECIMAL ->
@@ -66,7 +66,7 @@ public final class Numbers {
             case SMALLINT ->
                 new ByteWriter(Short.BYTES).writeShort(number.shortValue()).toByteArray();
             case INT -> Values.ofInt(number.intValue());
-            case BIGINT -> Values.ofLong(number.longValue());
+            case BIGINT, COUNTER -> Values.ofLong(number.longValue());
             case FLOAT -> Values.ofInt(Float.floatToIntBits(number.floatValue()));
             case DOUBLE -> Values.ofLong(Double.doubleToLongBits(number.doubleValue()));
             case DECIMAL -> Values.ofDecimal(toDecimal(number));

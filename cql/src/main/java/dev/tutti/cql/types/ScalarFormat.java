@@ -32,7 +32,7 @@ public final class ScalarFormat {
             case ASCII, TEXT -> new String(value, UTF_8);
             case BLOB -> "0x" + HexFormat.of().formatHex(value);
             case BOOLEAN -> Boolean.toString(value[0] != 0);
-            case TINYINT, SMALLINT, INT, BIGINT, VARINT, FLOAT, DOUBLE, DECIMAL ->
+            case TINYINT, SMALLINT, INT, BIGINT, COUNTER, VARINT, FLOAT, DOUBLE, DECIMAL ->
                 Numbers.decode(type, value).toString();
             case UUID, TIMEUUID -> new UUID(Bytes.getLong(value, 0), Bytes.getLong(value, Long.BYTES)).toString();
             case INET -> formatAddress(value);

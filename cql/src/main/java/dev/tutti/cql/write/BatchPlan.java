@@ -39,9 +39,9 @@ public final class BatchPlan implements Plan {
     }
 
     public static Plan compile(Compilation compilation, BatchContext batch) {
-        if (batch.COUNTER() != null) {
-            throw CqlException.unsupported("counter batches");
-        }
+        BatchType type = batch.COUNTER() != null
+                ? BatchType.COUNTER
+                : batch.UNLOGGED() != null ? BatchType.UNLOGGED : BatchType.LOGGED;
         List<ModificationContext> modifications = batch.modification();
         checkStatementCount(modifications.size());
         modifications.forEach(OperationCompiler::checkAssignments);
@@ -62,12 +62,16 @@ public final class BatchPlan implements Plan {
         if (attributes.timestamp() != null && statements.stream().anyMatch(ModificationPlan::isConditional)) {
             throw CqlException.invalid("A batch with conditions takes no USING TIMESTAMP");
         }
-        return new BatchPlan(batch.UNLOGGED() == null, attributes, statements);
+        statements.forEach(statement -> type.checkStatement(statement, statements.getFirst()));
+        if (attributes.timestamp() != null && statements.getFirst().getTable().hasCounters()) {
+            throw CqlException.invalid("A batch that changes counters takes no USING TIMESTAMP");
+        }
+        return new BatchPlan(type == BatchType.LOGGED, attributes, statements);
     }
 
     /** Executes the statements of a BATCH request, each of which has its own values. */
-    public static void executeAll(StatementAttempt attempt, boolean isLogged, List<BoundStatement> entries) {
-        var write = new WriteExecution(attempt, isLogged, createConditional(attempt, entries));
+    public static void executeAll(StatementAttempt attempt, BatchType type, List<BoundStatement> entries) {
+        var write = new WriteExecution(attempt, type == BatchType.LOGGED, createConditional(attempt, entries));
         if (!entries.isEmpty() && entries.getFirst().plan() instanceof ModificationPlan first) {
             attempt.getContext().describe(RequestKind.WRITE, first.getBatchDescription());
         }
@@ -75,6 +79,8 @@ public final class BatchPlan implements Plan {
             if (!(entry.plan() instanceof ModificationPlan modification)) {
                 throw CqlException.invalid("Only INSERT, UPDATE and DELETE are allowed in a batch");
             }
+            type.checkStatement(
+                    modification, (ModificationPlan) entries.getFirst().plan());
             attempt.setValues(entry.values());
             modification.addMutations(attempt, QueryOptions.NO_TIMESTAMP, write);
         }

@@ -12,6 +12,7 @@ import dev.tutti.cql.term.Term;
 import dev.tutti.cql.types.CollectionType;
 import dev.tutti.cql.types.CqlType;
 import dev.tutti.cql.types.UserType;
+import dev.tutti.cql.types.Values;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -93,6 +94,29 @@ interface CellOperation {
             if (!Wire.isUnset(value)) {
                 cells.writeCell(column.id(), null, value);
             }
+        }
+    }
+
+    /** Adds to a counter, or subtracts from it, with an atom of a {@link CounterUpdate}. */
+    record Increment(Column column, Term term, boolean isSubtraction) implements CellOperation {
+        @Override
+        public void write(StatementAttempt attempt, CellWriter cells) {
+            byte[] value = term.evaluate(attempt);
+            if (Wire.isUnset(value)) {
+                return;
+            }
+            if (value == null || value.length == 0) {
+                throw CqlException.invalid("Invalid null value for an increment of counter " + column);
+            }
+            if (isSubtraction && Bytes.getLong(value, 0) == Long.MIN_VALUE) {
+                throw CqlException.invalid("The negation of " + Long.MIN_VALUE + " overflows counter " + column);
+            }
+            cells.writeCell(column.id(), Bytes.EMPTY, isSubtraction ? Values.ofLong(-Bytes.getLong(value, 0)) : value);
+        }
+
+        @Override
+        public boolean isCumulative() {
+            return true;
         }
     }
 

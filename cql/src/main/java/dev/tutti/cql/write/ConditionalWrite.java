@@ -3,7 +3,6 @@ package dev.tutti.cql.write;
 import static java.util.Objects.requireNonNull;
 
 import dev.tutti.core.bytes.ByteWriter;
-import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.RowCursor;
@@ -24,7 +23,6 @@ import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.SortedMap;
@@ -152,20 +150,7 @@ final class ConditionalWrite implements RequestCallback<byte[]> {
                 slices.add(RowSlice.ofRow(row.copyKey()));
             }
         }
-        return slices.size() < 2 ? slices : mergeOverlappingSlices(slices);
-    }
-
-    private static List<RowSlice> mergeOverlappingSlices(List<RowSlice> slices) {
-        slices.sort(Comparator.comparing(RowSlice::start, Bytes::compareKeys));
-        var merged = new ArrayList<RowSlice>();
-        for (RowSlice slice : slices) {
-            if (merged.isEmpty() || Bytes.compareKeys(merged.getLast().end(), slice.start()) < 0) {
-                merged.add(slice);
-            } else if (!merged.getLast().contains(slice)) {
-                merged.add(new RowSlice(merged.removeLast().start(), slice.end()));
-            }
-        }
-        return merged;
+        return slices.size() < 2 ? slices : RowSlice.mergeOverlapping(slices);
     }
 
     /** The replica cannot tell that an expiry or a value comes from the clock of a machine that was paused. */

@@ -1,9 +1,11 @@
 package dev.tutti.cql.write;
 
+import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.RowKeys;
+import dev.tutti.core.data.RowMerger;
 import dev.tutti.core.data.RowSlice;
 import dev.tutti.cql.execution.Failures;
 import dev.tutti.cql.execution.Plan;
@@ -23,7 +25,8 @@ import java.util.function.Consumer;
 
 /**
  * The operations of one request that need the stored list: those by index, and removals by value. Each row is read once,
- * at the request's consistency level, so all of them see the lists as they were before the request. Confined to the
+ * at the request's consistency level. As in Cassandra, an edit sees that row with the earlier operations of its own
+ * statement, and without those of other statements. Confined to the
  * shard's loop.
  */
 final class ListEdits {
@@ -32,15 +35,16 @@ final class ListEdits {
     /** An edit examines each element, which costs this many times as much as skipping it. */
     private static final int SCAN_COST_FACTOR = 8;
 
-    /** Takes the atoms of an edit, with the timestamp and expiry of its statement. */
+    /** Takes the atoms of an edit, with the timestamp and expiry of its statement, and returns their row. */
     @FunctionalInterface
     interface RowSink {
-        void addRow(Consumer<CellOperation.CellWriter> atomWriter);
+        byte[] addRow(Consumer<CellOperation.CellWriter> atomWriter);
     }
 
     private record RowId(PartitionKey key, ByteBuffer rowKey) {}
 
-    private record BoundEdit(ListEdit edit, RowSink sink) {}
+    /** @param statementRows what the statement's operations write to the row, in their order; the edit's own is at rowIndex */
+    private record BoundEdit(ListEdit edit, RowSink sink, List<byte[]> statementRows, int rowIndex) {}
 
     private record RowEdits(ModificationPlan plan, List<BoundEdit> edits) {}
 
@@ -65,14 +69,19 @@ final class ListEdits {
         return edits;
     }
 
-    /** Assigns the edits that were added since the last call to a row. */
-    void bindToRow(ModificationPlan plan, PartitionKey key, byte[] rowKey, RowSink sink) {
+    /**
+     * Assigns the edits that were added since the last call to a row.
+     *
+     * @param statementRows what the statement has written to the row so far; gets an entry for each edit
+     */
+    void bindToRow(ModificationPlan plan, PartitionKey key, byte[] rowKey, List<byte[]> statementRows, RowSink sink) {
         for (ListEdit edit : unboundEdits) {
             editsByRow
                     .computeIfAbsent(
                             new RowId(key, ByteBuffer.wrap(rowKey)), _ -> new RowEdits(plan, new ArrayList<>()))
                     .edits()
-                    .add(new BoundEdit(edit, sink));
+                    .add(new BoundEdit(edit, sink, statementRows, statementRows.size()));
+            statementRows.add(Bytes.EMPTY);
         }
         unboundEdits.clear();
     }
@@ -150,13 +159,19 @@ final class ListEdits {
 
         private void applyEdits(RowEdits edits, ReadCommand command, ReadResult result) {
             RowView row = attempt.getShard().getRowView();
-            row.open(edits.plan().getTable(), command, result.rows());
-            row.next();
+            RowMerger merger = attempt.getShard().getRowMerger();
             for (BoundEdit edit : edits.edits()) {
+                byte[] earlierRows = merger.mergeRowLists(edit.statementRows().subList(0, edit.rowIndex()));
+                attempt.getBudget().addWork((long) SCAN_COST_FACTOR * (edit.rowIndex() + earlierRows.length));
+                row.open(edits.plan().getTable(), command, merger.mergeRowLists(result.rows(), earlierRows));
+                row.next();
                 attempt.getBudget()
                         .addWork((long) SCAN_COST_FACTOR
                                 * row.estimateSearchCost(edit.edit().column()));
-                edit.sink().addRow(cells -> edit.edit().write(row, cells::writeCell));
+                edit.statementRows()
+                        .set(
+                                edit.rowIndex(),
+                                edit.sink().addRow(cells -> edit.edit().write(row, cells::writeCell)));
             }
         }
     }

@@ -10,6 +10,7 @@ import dev.tutti.cql.parser.CqlParser.InsertContext;
 import dev.tutti.cql.parser.CqlParser.ModificationContext;
 import dev.tutti.cql.parser.CqlParser.TableNameContext;
 import dev.tutti.cql.parser.CqlParser.UpdateContext;
+import dev.tutti.cql.parser.CqlParser.UsingContext;
 import dev.tutti.cql.parser.CqlParser.WhereContext;
 import dev.tutti.cql.parser.Syntax;
 import dev.tutti.cql.protocol.CqlException;
@@ -58,6 +59,9 @@ public final class ModificationCompiler {
         }
         Table table = compilation.requireTable(statement.getRuleContext(TableNameContext.class, 0));
         compilation.checkModifiable(table.getKeyspaceName());
+        if (table.hasCounters()) {
+            checkCounterStatement(statement, table);
+        }
         var compiler = new ModificationCompiler(compilation.createTermCompiler(table), condition);
         ModificationPlan plan = switch (statement) {
             case InsertContext insert -> compiler.compileInsert(insert);
@@ -71,6 +75,17 @@ public final class ModificationCompiler {
             }
         }
         return plan;
+    }
+
+    private static void checkCounterStatement(ParserRuleContext statement, Table table) {
+        if (statement instanceof InsertContext) {
+            throw CqlException.invalid("INSERT is not allowed on " + table + ", which has counters; use UPDATE");
+        }
+        if (statement.getRuleContext(UsingContext.class, 0) != null
+                || statement.getRuleContext(ConditionContext.class, 0) != null) {
+            throw CqlException.invalid(
+                    "A statement on " + table + ", which has counters, takes no IF, TTL or TIMESTAMP");
+        }
     }
 
     private ModificationPlan compileInsert(InsertContext insert) {

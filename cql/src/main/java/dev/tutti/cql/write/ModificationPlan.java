@@ -63,6 +63,8 @@ public final class ModificationPlan implements Plan {
     /** As in Cassandra, the static operations apply once for each row that IN selects. Few kinds show that. */
     private final boolean repeatsStaticGroups;
 
+    private final boolean editsLists;
+
     ModificationPlan(
             Table table,
             String verb,
@@ -87,6 +89,8 @@ public final class ModificationPlan implements Plan {
         regularGroups = groupOperations(operations, ColumnKind.REGULAR, rowEffect != RowEffect.NONE);
         repeatsStaticGroups =
                 operations.stream().anyMatch(operation -> operation.column().isStatic() && operation.isCumulative());
+        editsLists = operations.stream()
+                .anyMatch(operation -> operation instanceof ListOperation && !(operation instanceof ListOperation.Add));
         exactClustering = new ExactClustering(table);
         dropFilter = new ColumnDropFilter(table, operations);
         restoreFloorMicros = table.getMetadata().getRestoreState().timestampFloorMicros();
@@ -191,6 +195,9 @@ public final class ModificationPlan implements Plan {
         WriteClockPolicy.checkStatementTimes(attempt, explicitTimestamp, ttlSeconds > 0);
         long timestamp =
                 explicitTimestamp == QueryOptions.NO_TIMESTAMP ? write.getDefaultTimestamp() : explicitTimestamp;
+        if (table.hasCounters()) {
+            write.markCounters();
+        }
         checkRestoreFloor(timestamp);
         write.warnIfBackdated(table, timestamp);
         var cells = new CellOperation.CellWriter(
@@ -250,12 +257,15 @@ public final class ModificationPlan implements Plan {
         }
 
         void addRow(byte[] rowKey, CellOperation[][] groups, RowEffect effect, byte[][] clusteringValues) {
-            for (CellOperation[] group : groups) {
-                for (int index = 0; index < keys.size(); index++) {
-                    PartitionKey key = keys.get(index);
-                    addEncodedRow(key, encodeRow(rowKey, group, effect), clusteringValues);
-                    if (write.hasListEdits()) {
-                        bindListEdits(key, rowKey, clusteringValues);
+            for (int index = 0; index < keys.size(); index++) {
+                PartitionKey key = keys.get(index);
+                List<byte[]> statementRows = editsLists ? new ArrayList<>() : null;
+                for (CellOperation[] group : groups) {
+                    byte[] row = encodeRow(rowKey, group, effect);
+                    addEncodedRow(key, row, clusteringValues);
+                    if (statementRows != null) {
+                        statementRows.add(row);
+                        bindListEdits(key, rowKey, clusteringValues, statementRows);
                     }
                 }
             }
@@ -266,7 +276,11 @@ public final class ModificationPlan implements Plan {
             write.add(key, exactClustering.addCells(row, clusteringValues, attempt));
         }
 
-        private void bindListEdits(PartitionKey key, byte[] rowKey, byte[][] clusteringValues) {
+        private void bindListEdits(
+                PartitionKey key, byte[] rowKey, byte[][] clusteringValues, List<byte[]> statementRows) {
+            if (!write.hasListEdits()) {
+                return;
+            }
             ConditionalWrite conditional = write.getConditional();
             if (conditional != null) {
                 write.getListEdits()
@@ -274,13 +288,15 @@ public final class ModificationPlan implements Plan {
                         .forEach(edit -> conditional.addListEdit(rowKey, edit, cells.expirySeconds()));
                 return;
             }
-            write.getListEdits().bindToRow(ModificationPlan.this, key, rowKey, atomWriter -> {
+            write.getListEdits().bindToRow(ModificationPlan.this, key, rowKey, statementRows, atomWriter -> {
                 RowListWriter rows = cells.rows();
                 rows.output().clear();
                 rows.beginRow(rowKey);
                 atomWriter.accept(cells);
                 rows.endRow();
-                addEncodedRow(key, rows.output().toByteArray(), clusteringValues);
+                byte[] row = rows.output().toByteArray();
+                addEncodedRow(key, row, clusteringValues);
+                return row;
             });
         }
 

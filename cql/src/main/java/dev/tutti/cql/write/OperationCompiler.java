@@ -13,6 +13,7 @@ import dev.tutti.cql.term.Term;
 import dev.tutti.cql.term.TermCompiler;
 import dev.tutti.cql.types.CollectionType;
 import dev.tutti.cql.types.CqlType;
+import dev.tutti.cql.types.Literal;
 import dev.tutti.cql.types.NativeType;
 import dev.tutti.cql.types.UserType;
 import java.util.HashMap;
@@ -64,6 +65,10 @@ final class OperationCompiler {
     }
 
     static CellOperation createReplacement(Column column, Term value) {
+        if (column.type() == NativeType.COUNTER) {
+            throw CqlException.invalid(
+                    "Counter " + column + " cannot be set; use " + column + " = " + column + " + value");
+        }
         if (!column.type().isMultiCell()) {
             return new CellOperation.SetCell(column, value);
         }
@@ -84,7 +89,7 @@ final class OperationCompiler {
             return compileElement(value);
         }
         if (assignment.counterDelta != null) {
-            throw CqlException.unsupported("counters");
+            return compileSignedDelta(value, assignment.counterDelta.getText());
         }
         String operator = assignment.operator.getText();
         if (!operator.equals("=")) {
@@ -102,6 +107,19 @@ final class OperationCompiler {
             return compileField(null);
         }
         return target.element == null ? new CellOperation.SetCell(column, NULL) : compileElement(null);
+    }
+
+    /** Compiles X = X -1, in which the lexer takes the sign for a part of the number. */
+    private CellOperation compileSignedDelta(ExpressionContext left, String delta) {
+        if (!left.operators.isEmpty() || !isOwnColumn(left.operand(0))) {
+            throw CqlException.syntax("Expected an operator before " + delta);
+        }
+        if (column.type() != NativeType.COUNTER) {
+            throw CqlException.invalid(
+                    "Only a counter can be incremented, but " + column + " has type " + column.type());
+        }
+        return new CellOperation.Increment(
+                column, new Term.Constant(new Literal(Literal.Kind.INTEGER, delta).toValue(NativeType.COUNTER)), false);
     }
 
     private CellOperation compileArithmetic(ExpressionContext value) {
@@ -125,6 +143,10 @@ final class OperationCompiler {
     }
 
     private CellOperation compileChange(boolean isAddition, OperandContext operand) {
+        if (column.type() == NativeType.COUNTER) {
+            return new CellOperation.Increment(
+                    column, terms.compile(operand, column.name(), column.type()), !isAddition);
+        }
         CollectionType type = requireCollection();
         if (isList(type)) {
             Term list = terms.compile(operand, column.name(), type);

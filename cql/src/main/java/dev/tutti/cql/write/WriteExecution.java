@@ -5,15 +5,18 @@ import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RowMerger;
 import dev.tutti.cql.execution.Failures;
+import dev.tutti.cql.execution.RetryReason;
 import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.QueryOptions;
 import dev.tutti.cql.schema.Table;
 import dev.tutti.replication.request.ClockDependency;
 import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.replication.request.ForwardedStatement;
 import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
 import dev.tutti.replication.request.WriteAcknowledgement;
+import dev.tutti.replication.request.counter.CounterUpdate;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,6 +52,7 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
     private int answeredCount;
     private boolean hasGeneratedTimestamp;
     private boolean isBackdated;
+    private boolean hasCounters;
     private boolean isSending;
     private boolean mayBeApplied;
     private @Nullable RequestFailure failure;
@@ -100,6 +104,11 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
 
     boolean hasListEdits() {
         return listEdits != null;
+    }
+
+    /** Makes the request's rows those of {@link CounterUpdate}s. */
+    void markCounters() {
+        hasCounters = true;
     }
 
     /** Warns, once per request, of a timestamp that table accepts only while it is younger than its grace period. */
@@ -174,7 +183,8 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
         }
         mutations.clear();
         RowMerger merger = attempt.getShard().getRowMerger();
-        rowListsByKey.forEach((key, rowLists) -> mutations.add(new Mutation(key, merger.mergeRowLists(rowLists))));
+        rowListsByKey.forEach((key, rowLists) -> mutations.add(
+                new Mutation(key, hasCounters ? CounterUpdate.sumRowLists(rowLists) : merger.mergeRowLists(rowLists))));
     }
 
     private void sendMutations() {
@@ -188,14 +198,34 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
                 && sentCount - answeredCount < MAX_IN_FLIGHT_MUTATION_COUNT) {
             Mutation mutation = mutations.get(sentCount++);
             attempt.getContext().recordAccess(mutation.key().token());
-            attempt.getShard()
-                    .getDataService()
-                    .write(mutation, attempt.getTime(), getClockDependency(), consistency, this);
+            if (hasCounters) {
+                forwardCounterUpdate(mutation);
+            } else {
+                attempt.getShard()
+                        .getDataService()
+                        .write(mutation, attempt.getTime(), getClockDependency(), consistency, this);
+            }
         }
         isSending = false;
         if (answeredCount == sentCount) {
             respond();
         }
+    }
+
+    private void forwardCounterUpdate(Mutation mutation) {
+        ForwardedStatement statement = new CounterUpdate(consistency, mutation.rows())
+                .toStatement(mutation.key(), attempt.getPlannedMetadata().getEpoch());
+        attempt.getShard().getDataService().forward(statement, new RequestCallback<>() {
+            @Override
+            public void onSuccess(byte[] result) {
+                WriteExecution.this.onSuccess(WriteAcknowledgement.DURABLE);
+            }
+
+            @Override
+            public void onFailure(RequestFailure newFailure) {
+                WriteExecution.this.onFailure(newFailure);
+            }
+        });
     }
 
     private ClockDependency getClockDependency() {
@@ -223,7 +253,9 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
     }
 
     private void respond() {
-        var writeType = mutations.size() > 1 ? Failures.WriteType.UNLOGGED_BATCH : Failures.WriteType.SIMPLE;
+        var writeType = hasCounters
+                ? Failures.WriteType.COUNTER
+                : mutations.size() > 1 ? Failures.WriteType.UNLOGGED_BATCH : Failures.WriteType.SIMPLE;
         if (failure == null) {
             attempt.completeWrite(writeType);
             return;
@@ -231,6 +263,9 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
         RequestFailure reported = failure;
         if (!mayBeApplied) {
             attempt.recordNothingApplied();
+            if (failure instanceof RequestFailure.OutdatedPlan) {
+                attempt.retry(RetryReason.OUTDATED_PLAN);
+            }
         } else if (!failure.isOutcomeUnknown()) {
             int requiredCount = failure instanceof RequestFailure.Unavailable refusal ? refusal.requiredCount() : 1;
             reported = new RequestFailure.Failed(

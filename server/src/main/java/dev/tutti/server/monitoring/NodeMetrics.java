@@ -11,6 +11,7 @@ import dev.tutti.replication.hints.HintCause;
 import dev.tutti.replication.request.ConfirmationOutcome;
 import dev.tutti.replication.request.RequestStatistics;
 import dev.tutti.replication.request.TransactionStatistics;
+import dev.tutti.replication.request.counter.CounterStatistics;
 import dev.tutti.server.api.ProcessState;
 import dev.tutti.server.api.Transfer;
 import dev.tutti.server.runtime.BlockLoaders;
@@ -88,6 +89,7 @@ final class NodeMetrics {
         collector.addClusterMetrics();
         collector.addCoordinatorMetrics();
         collector.addTransactionMetrics();
+        collector.addCounterWriterMetrics();
         collector.addConvergenceMetrics();
         collector.addStorageMetrics();
         collector.addBlockMetrics(node.server().blockLoaders());
@@ -251,6 +253,29 @@ final class NodeMetrics {
                 "paxos_proposals_recovered",
                 "Unfinished conditional updates that a later round committed",
                 sumTransactions(TransactionStatistics::recoveredProposalCount));
+    }
+
+    private void addCounterWriterMetrics() {
+        addCounter(
+                "counter_updates",
+                "Updates of a partition's counters that this replica received",
+                sumCounterWriters(CounterStatistics::updateCount));
+        addCounter(
+                "counter_writes",
+                "Writes into which it combined them",
+                sumCounterWriters(CounterStatistics::writeCount));
+        addCounter(
+                "counter_cells_opened",
+                "Counter cells that it added",
+                sumCounterWriters(CounterStatistics::openedCellCount));
+        addCounter(
+                "counter_cells_folded",
+                "Old counter cells that it replaced by their sum",
+                sumCounterWriters(CounterStatistics::foldedCellCount));
+    }
+
+    private long sumCounterWriters(ToLongFunction<CounterStatistics> value) {
+        return node.sumShards(shard -> value.applyAsLong(shard.counters()));
     }
 
     private void addCoordinatorMetrics() {

@@ -3,9 +3,11 @@ package dev.tutti.replication.request.dispatch;
 import dev.tutti.replication.ShardContext;
 import dev.tutti.replication.hints.HintService;
 import dev.tutti.replication.replica.Replica;
+import dev.tutti.replication.request.ForwardedStatement;
 import dev.tutti.replication.request.RequestSettings;
 import dev.tutti.replication.request.RequestStatistics;
 import dev.tutti.replication.request.attempt.CoordinatorContext;
+import dev.tutti.replication.request.counter.CounterWriter;
 import dev.tutti.replication.request.forward.ForwardingServer;
 import dev.tutti.replication.request.forward.StatementForwarder;
 import dev.tutti.replication.request.read.ReadCoordinator;
@@ -21,6 +23,7 @@ public record Coordinator(
         WriteCoordinator writes,
         ReadCoordinator reads,
         StatementForwarder forwarder,
+        CounterWriter counters,
         HintService hints) {
     public static Coordinator create(
             ShardContext shard,
@@ -34,8 +37,10 @@ public record Coordinator(
         var writes = new WriteCoordinator(context, hints, maxClockOffsetMicros);
         var reads = new ReadCoordinator(context);
         var server = new ForwardingServer(shard);
+        var counters = new CounterWriter(context, reads, writes);
+        server.setHandler(ForwardedStatement.Kind.COUNTER_UPDATE, counters);
         return new Coordinator(
-                context, writes, reads, new StatementForwarder(context, server, maxClockOffsetMicros), hints);
+                context, writes, reads, new StatementForwarder(context, server, maxClockOffsetMicros), counters, hints);
     }
 
     public RequestStatistics getStatistics() {

@@ -15,7 +15,7 @@ import dev.tutti.replication.request.routing.Route;
  * Sends a mutation with an HLC time to all live replicas. It outlives its request to leave hints for those that miss
  * it.
  */
-sealed class WriteAttempt extends Attempt permits ClockCheckedWriteAttempt {
+sealed class WriteAttempt extends Attempt permits ClockCheckedWriteAttempt, LocalFirstWriteRequest.FirstAttempt {
     private static final int LATE_HEDGE_DELAYS = 2;
 
     final WriteRequest write;

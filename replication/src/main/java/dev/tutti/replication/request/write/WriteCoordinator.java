@@ -3,6 +3,7 @@ package dev.tutti.replication.request.write;
 import dev.tutti.cluster.time.RequestTime;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.replication.hints.HintService;
+import dev.tutti.replication.replica.ReplicaResponder;
 import dev.tutti.replication.request.ClockDependency;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.RequestCallback;
@@ -62,6 +63,31 @@ public final class WriteCoordinator {
                                     this, mutation, clockDependency, wallOriginMicros, consistency, queuedCallback)
                             .start());
         }
+    }
+
+    /**
+     * Writes a mutation that no other replica gets unless this shard's has admitted it. If this one refuses, the write
+     * fails with {@link RequestFailure.NotCoordinating}. The caller bounds the bytes of such writes.
+     *
+     * @param maxHlcTime no attempt has a later HLC time
+     * @param localResponder receives the local replica's response, unless the write fails with a known outcome
+     */
+    public void writeLocallyFirst(
+            Mutation mutation,
+            RequestTime time,
+            ConsistencyLevel consistency,
+            long maxHlcTime,
+            ReplicaResponder localResponder,
+            RequestCallback<WriteAcknowledgement> callback) {
+        new LocalFirstWriteRequest(
+                        this,
+                        mutation,
+                        context.pauseGuard.toWallOriginMicros(time),
+                        consistency,
+                        maxHlcTime,
+                        localResponder,
+                        callback)
+                .start();
     }
 
     /** Returns whether finished writes should stop waiting for their remaining replicas, and leave hints instead. */

@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Assigns an HLC time to a mutation and checks it against the grace period. Each attempt gets a new HLC time. */
-final class WriteRequest extends CoordinatedRequest<WriteAcknowledgement> {
+sealed class WriteRequest extends CoordinatedRequest<WriteAcknowledgement> permits LocalFirstWriteRequest {
     final WriteCoordinator writes;
 
     private final Mutation mutation;
@@ -27,7 +27,7 @@ final class WriteRequest extends CoordinatedRequest<WriteAcknowledgement> {
     /** Whether storing the mutation does harm if its time is too early. An expiry time would erase the cell's previous value. */
     private final boolean needsCurrentTime;
 
-    private boolean wasSent;
+    boolean wasSent;
 
     WriteRequest(
             WriteCoordinator writes,
@@ -72,6 +72,13 @@ final class WriteRequest extends CoordinatedRequest<WriteAcknowledgement> {
                     "timestamp " + times.minTimestamp() + " is older than the grace period of table " + table.name()
                             + ". " + table.gracePolicy().explainRefusal(hlcTime));
         }
+        return sendMutation(route, timedMutation, times, aliveMask, nowNanos);
+    }
+
+    /** Starts an attempt and sets wasSent, or returns why it has sent nothing. */
+    @Nullable
+    RequestFailure sendMutation(
+            Route route, Mutation timedMutation, Mutation.Times times, int aliveMask, long nowNanos) {
         WriteAttempt attempt = needsCurrentTime && !hasPassedClockCheck() && route.remoteMask != 0
                 ? new ClockCheckedWriteAttempt(this, route, timedMutation, times, !wasSent, nowNanos)
                 : new WriteAttempt(this, route, timedMutation, times, nowNanos);

@@ -1,0 +1,58 @@
+package dev.tutti.replication.request.counter;
+
+import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.data.AtomCursor;
+import dev.tutti.core.data.Atoms;
+import dev.tutti.core.data.RowListWriter;
+
+/**
+ * The stored form of a counter: one cell per writer and period, whose sums add up to its value.
+ *
+ * <pre>
+ * timestamp  when the cell was opened; all versions of a cell share it
+ * path       writer id (8 bytes), timestamp (8)
+ * value      update time (8), sum (8)
+ * </pre>
+ *
+ * The update time is positive and rises with each version, so the tie-break of equal timestamps keeps the latest.
+ */
+public final class CounterCells {
+    /** The writer of the cells that replace older ones. */
+    static final long FOLD_WRITER_ID = 0;
+
+    private static final int FIELD_PAIR_BYTES = 2 * Long.BYTES;
+
+    private CounterCells() {}
+
+    public static long getSum(AtomCursor cell) {
+        return Bytes.getLong(cell.array(), cell.valueOffset() + Long.BYTES);
+    }
+
+    /** Returns the time of the cell's last increment, in microseconds. */
+    public static long getUpdateMicros(AtomCursor cell) {
+        return Bytes.getLong(cell.array(), cell.valueOffset());
+    }
+
+    static long getWriterId(AtomCursor cell) {
+        return Bytes.getLong(cell.array(), cell.pathOffset());
+    }
+
+    static void writeCell(
+            RowListWriter rows, int columnId, long writerId, long timestamp, long updateMicros, long sum) {
+        rows.writeCell(
+                columnId,
+                encodePair(writerId, timestamp),
+                timestamp,
+                Atoms.NO_EXPIRY,
+                encodePair(updateMicros, sum),
+                0,
+                FIELD_PAIR_BYTES);
+    }
+
+    private static byte[] encodePair(long first, long second) {
+        var pair = new byte[FIELD_PAIR_BYTES];
+        Bytes.putLong(pair, 0, first);
+        Bytes.putLong(pair, Long.BYTES, second);
+        return pair;
+    }
+}

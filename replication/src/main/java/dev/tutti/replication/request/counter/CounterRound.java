@@ -1,0 +1,349 @@
+package dev.tutti.replication.request.counter;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.cluster.time.ClusterClock;
+import dev.tutti.cluster.time.RequestTime;
+import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.data.Atoms;
+import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.data.ReadResult;
+import dev.tutti.core.data.Tokens;
+import dev.tutti.replication.ShardContext;
+import dev.tutti.replication.replica.ReplicaResponder;
+import dev.tutti.replication.replica.ReplicaStatus;
+import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.replication.request.RequestCallback;
+import dev.tutti.replication.request.RequestFailure;
+import dev.tutti.replication.request.WriteAcknowledgement;
+import dev.tutti.replication.request.counter.CounterWriter.PendingUpdate;
+import dev.tutti.replication.request.counter.CounterWriter.TableState;
+import dev.tutti.replication.request.forward.ForwardingServer;
+import dev.tutti.replication.request.routing.Route;
+import dev.tutti.storage.ReadCallback;
+import dev.tutti.storage.StorageException;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies some updates of one partition with one write. A failure before that write has had no effect. Confined to the
+ * shard's event loop.
+ *
+ * <ol>
+ *   <li>A read at QUORUM finds the completed deletes, above which a cell must be opened, and the cells that a delete must cover.
+ *   <li>A local read finds the writer's own cells, and the tombstones that the first read omits.
+ *   <li>The write goes to the other replicas only once the local one has admitted it.
+ * </ol>
+ */
+final class CounterRound implements RequestCallback<WriteAcknowledgement>, ReplicaResponder {
+    private static final RequestFailure EXPIRED = new RequestFailure.Overloaded(
+            "the counter update was not applied: requests.timeout"
+                    + " expired while it waited or read. To delete millions of counters, delete several ranges of rows");
+    private static final RequestFailure UNREADY =
+            new RequestFailure.NotCoordinating(ReplicaStatus.NOT_READY.getDescription());
+
+    private final CounterWriter writer;
+    private final ShardContext shard;
+    private final PartitionKey key;
+    private final int range;
+    private final int updateCount;
+    private final int updateBytes;
+    private final ConsistencyLevel consistency;
+    private final boolean hasDeletion;
+
+    /** Those that await their outcome. */
+    private final List<PendingUpdate> updates;
+
+    private byte[] updateRows = Bytes.EMPTY;
+    private byte[] storedRows = Bytes.EMPTY;
+    private ConsistencyLevel readConsistency;
+    private long maxCoveredTimestamp = Long.MIN_VALUE;
+    private long writerId;
+    private long foldTimestamp;
+    private boolean isEnded;
+
+    CounterRound(CounterWriter writer, PartitionKey key, List<PendingUpdate> updates, int updateBytes) {
+        this.writer = writer;
+        this.key = key;
+        this.updates = updates;
+        this.updateBytes = updateBytes;
+        shard = writer.context.shard;
+        range = Tokens.getRange(key.token(), shard.metadata().get().getRangeCount());
+        updateCount = updates.size();
+        consistency = updates.getFirst().update().consistency();
+        hasDeletion = updates.getFirst().hasDeletion();
+        readConsistency = consistency;
+    }
+
+    void start() {
+        Route route = prepareStep();
+        if (route == null) {
+            return;
+        }
+        // Below QUORUM, an increment could miss a delete that has just returned, and be lost under it.
+        if (countRequiredReplicas(route, consistency) < countRequiredReplicas(route, ConsistencyLevel.QUORUM)) {
+            readConsistency = ConsistencyLevel.QUORUM;
+        }
+        readReplicas();
+    }
+
+    private static int countRequiredReplicas(Route route, ConsistencyLevel level) {
+        return route.getPolicy(level).getLimitingGroup(0).requiredCount();
+    }
+
+    /** Refuses the updates that may no longer be applied. Returns the route, or null if that has ended the round. */
+    private @Nullable Route prepareStep() {
+        TableMetadata table = shard.metadata().refresh().getTable(key.tableId());
+        long nowMicros = getClock().getMicros();
+        int previousCount = updates.size();
+        for (int index = previousCount - 1; index >= 0; index--) {
+            PendingUpdate pending = updates.get(index);
+            RequestFailure refusal = nowMicros > pending.deadlineMicros()
+                    ? EXPIRED
+                    : ForwardingServer.checkPlan(shard, pending.statement());
+            if (refusal != null) {
+                updates.remove(index).callback().onFailure(refusal);
+            }
+        }
+        if (table == null || updates.isEmpty() || !shard.eligibility().canVote(table.keyspaceId(), range)) {
+            onFailure(UNREADY);
+            return null;
+        }
+        if (updateRows.length == 0 || updates.size() < previousCount) {
+            updateRows = updates.size() == 1
+                    ? updates.getFirst().update().rows()
+                    : CounterUpdate.sumRowLists(updates.stream()
+                            .map(pending -> pending.update().rows())
+                            .toList());
+        }
+        return writer.context.routes.getRoute(table.keyspaceId(), range);
+    }
+
+    private ClusterClock getClock() {
+        return shard.cluster().getTimeService().getClusterClock();
+    }
+
+    private void readReplicas() {
+        ReadCommand coveredRows = hasDeletion ? CounterRead.selectCoveredRows(key, updateRows) : null;
+        (coveredRows == null ? new ReplicaRowsRead() : new CoveredRowsRead(coveredRows)).start();
+    }
+
+    private abstract class CoordinatedRead extends CounterRead {
+        private boolean isFirstPage = true;
+
+        CoordinatedRead(ReadCommand command) {
+            super(command);
+        }
+
+        @Override
+        final void sendRead(ReadCommand pageCommand) {
+            if (isFirstPage || prepareStep() != null) {
+                isFirstPage = false;
+                writer.reads.read(pageCommand, null, null, readConsistency, this);
+            }
+        }
+
+        @Override
+        public final void onFailure(RequestFailure failure) {
+            if (readConsistency == consistency) {
+                refuseAfterRead(failure);
+            } else if (prepareStep() != null) {
+                readConsistency = consistency;
+                readReplicas();
+            }
+        }
+    }
+
+    /** Drivers may repeat a statement after Unavailable, which is safe since nothing was written. */
+    private void refuseAfterRead(RequestFailure failure) {
+        String prefix = "The counter update was not applied. ";
+        onFailure(
+                switch (failure) {
+                    case RequestFailure.TimedOut timeout ->
+                        new RequestFailure.Unavailable(
+                                timeout.requiredCount(), timeout.receivedCount(), prefix + timeout.message());
+                    case RequestFailure.Failed failed ->
+                        new RequestFailure.Unavailable(
+                                failed.requiredCount(), failed.receivedCount(), prefix + failed.message());
+                    default -> failure;
+                });
+    }
+
+    private final class CoveredRowsRead extends CoordinatedRead {
+        CoveredRowsRead(ReadCommand command) {
+            super(command);
+        }
+
+        @Override
+        void addPage(byte[] rows) {
+            maxCoveredTimestamp = Math.max(maxCoveredTimestamp, CounterRowBuilder.findMaxTimestamp(rows));
+        }
+
+        @Override
+        void finish() {
+            new ReplicaRowsRead().start();
+        }
+    }
+
+    private final class ReplicaRowsRead extends CoordinatedRead {
+        ReplicaRowsRead() {
+            super(CounterRead.selectRows(key, updateRows));
+        }
+
+        @Override
+        void addPage(byte[] rows) {
+            addStoredRows(rows);
+        }
+
+        @Override
+        void finish() {
+            Route route = prepareStep();
+            if (route != null) {
+                writerId = writer.getWriterId(route);
+                foldTimestamp = chooseFoldTimestamp(route);
+                new LocalRowsRead().start();
+            }
+        }
+    }
+
+    private final class LocalRowsRead extends CounterRead implements ReadCallback {
+        LocalRowsRead() {
+            super(CounterRead.selectRows(key, updateRows));
+        }
+
+        @Override
+        void sendRead(ReadCommand pageCommand) {
+            shard.storage().read(pageCommand, this);
+        }
+
+        @Override
+        public void onResult(ReadResult result) {
+            if (result.oversizeBytes() == 0) {
+                onSuccess(result);
+            } else {
+                onFailure(new RequestFailure.NotCoordinating(ReplicaStatus.TOO_LARGE.getDescription()));
+            }
+        }
+
+        @Override
+        public void onFailure(StorageException failure) {
+            onFailure(new RequestFailure.NotCoordinating(
+                    "its storage could not read the counter: " + failure.getMessage()));
+        }
+
+        @Override
+        public void onFailure(RequestFailure failure) {
+            CounterRound.this.onFailure(failure);
+        }
+
+        @Override
+        void addPage(byte[] rows) {
+            addStoredRows(rows);
+        }
+
+        @Override
+        void finish() {
+            write();
+        }
+    }
+
+    private void addStoredRows(byte[] rows) {
+        if (!Arrays.equals(rows, storedRows)) {
+            storedRows = writer.merger.get().mergeRowLists(storedRows, rows);
+        }
+    }
+
+    private TableMetadata getTable() {
+        return requireNonNull(shard.metadata().get().getTable(key.tableId()));
+    }
+
+    /** Returns a timestamp below which the local replica now has the last version of every cell, and every delete. */
+    private long chooseFoldTimestamp(Route route) {
+        TableMetadata table = getTable();
+        TableState state = writer.getTableState(table);
+        long watermark = shard.convergence().getRangeWatermark(route.keyspaceId, range);
+        long windowMicros = writer.policy.writeWindowMicros();
+        long timestamp = watermark - windowMicros;
+        // A restore writes old cells with new HLC times, until the change of the table that ends it.
+        boolean mayLackRestoredCells =
+                state.restoreState().isIncomplete() || watermark < getClock().getHlcTimeBound(state.firstUseNanos());
+        long maxHlcTime = getClock().getMicros() + windowMicros;
+        return hasDeletion
+                        || route.isMoving
+                        || mayLackRestoredCells
+                        || timestamp - 1 <= getRefusedTimestamp(table, maxHlcTime)
+                ? CounterRowBuilder.NO_FOLD
+                : timestamp;
+    }
+
+    private long getRefusedTimestamp(TableMetadata table, long hlcTime) {
+        return Math.max(
+                Math.max(
+                        table.gracePolicy().getRefusalHorizonMicros(hlcTime),
+                        shard.convergence().getTimestampFloor(table.id())),
+                writer.getTableState(table).restoreState().timestampFloorMicros());
+    }
+
+    private void write() {
+        Route route = prepareStep();
+        if (route == null) {
+            return;
+        }
+        RequestTime time = shard.cluster().getTimeService().readRequestTime();
+        if (time == null || writer.getWriterId(route) != writerId) {
+            onFailure(time == null ? RequestFailure.NotCoordinating.UNTRUSTED_CLOCK : UNREADY);
+            return;
+        }
+        long clockMicros = getClock().getMicros();
+        long minTimestamp = getRefusedTimestamp(getTable(), clockMicros) + 1;
+        long nowMicros = Math.max(clockMicros, minTimestamp);
+        long deletionTimestamp = hasDeletion
+                ? Math.max(nowMicros, Math.max(maxCoveredTimestamp, CounterRowBuilder.findMaxTimestamp(storedRows)) + 1)
+                : Atoms.NO_DELETION;
+        long minOpenTimestamp = Math.max(clockMicros - writer.policy.getCellLifetimeMicros(), minTimestamp);
+        byte[] rows = writer.builder.buildRows(
+                updateRows,
+                storedRows,
+                new CounterRowBuilder.Parameters(
+                        writerId, nowMicros, minOpenTimestamp, foldTimestamp, deletionTimestamp));
+        long maxHlcTime = writer.builder.getMinTimestamp() + writer.policy.writeWindowMicros();
+        writer.writeCount++;
+        writer.writes.writeLocallyFirst(
+                new Mutation(key, rows), time, hasDeletion ? readConsistency : consistency, maxHlcTime, this, this);
+    }
+
+    /** Receives the local replica's response to the write, which it had admitted. */
+    @Override
+    public void respond(ReplicaStatus status, long detail, ReadResult result) {
+        if (status != ReplicaStatus.OK) {
+            writer.replaceWriterIds();
+        }
+        end();
+    }
+
+    @Override
+    public void onSuccess(WriteAcknowledgement acknowledgement) {
+        for (int index = 0; index < updates.size(); index++) {
+            updates.get(index).callback().onSuccess(Bytes.EMPTY);
+        }
+    }
+
+    @Override
+    public void onFailure(RequestFailure failure) {
+        updates.forEach(pending -> pending.callback().onFailure(failure));
+        if (!failure.isOutcomeUnknown()) {
+            end();
+        }
+    }
+
+    private void end() {
+        if (!isEnded) {
+            isEnded = true;
+            writer.endRound(key, updateCount, updateBytes);
+        }
+    }
+}

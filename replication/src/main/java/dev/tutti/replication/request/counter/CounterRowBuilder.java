@@ -1,0 +1,182 @@
+package dev.tutti.replication.request.counter;
+
+import dev.tutti.core.data.AtomCursor;
+import dev.tutti.core.data.Atoms;
+import dev.tutti.core.data.PartitionTombstones;
+import dev.tutti.core.data.RowCursor;
+import dev.tutti.core.data.RowKeys;
+import dev.tutti.core.data.RowListWriter;
+import dev.tutti.core.data.RowMerger;
+
+/**
+ * Turns the rows of a {@link CounterUpdate} into the atoms that one writer stores, given the stored rows. It does no I/O.
+ * Reusable; not thread-safe.
+ */
+public final class CounterRowBuilder {
+    /** Where no cells may be folded. */
+    public static final long NO_FOLD = Long.MIN_VALUE;
+
+    /**
+     * @param writerId not {@link CounterCells#FOLD_WRITER_ID}. The stored rows have the last version of each of its cells.
+     * @param nowMicros positive; the least timestamp of a new cell
+     * @param minOpenTimestamp the writer adds no more to its cells below this timestamp
+     * @param foldTimestamp the stored rows have the final state of the cells below it; or {@link #NO_FOLD}
+     * @param deletionTimestamp that of the update's tombstones
+     */
+    public record Parameters(
+            long writerId, long nowMicros, long minOpenTimestamp, long foldTimestamp, long deletionTimestamp) {}
+
+    private final RowCursor updateRow = new RowCursor();
+    private final RowCursor storedRow = new RowCursor();
+    private final AtomCursor updateAtom = new AtomCursor();
+    private final AtomCursor storedAtom = new AtomCursor();
+    private final PartitionTombstones tombstones = new PartitionTombstones();
+    private final RowListWriter output = new RowListWriter();
+    private final RowListWriter keyCells = new RowListWriter();
+    private final RowMerger merger = new RowMerger();
+    private boolean hasStoredAtom;
+    private long minTimestamp;
+    private long openedCellCount;
+    private long foldedCellCount;
+
+    /** Returns a timestamp that no atom of rows exceeds, or {@link Long#MIN_VALUE} if there is none. */
+    public static long findMaxTimestamp(byte[] rows) {
+        long maxTimestamp = Long.MIN_VALUE;
+        var atom = new AtomCursor();
+        for (RowCursor row = new RowCursor().reset(rows); row.next(); ) {
+            for (atom.reset(row); atom.next(); ) {
+                maxTimestamp = Math.max(maxTimestamp, atom.timestamp());
+            }
+        }
+        return maxTimestamp;
+    }
+
+    /** @param storedRows the partition's header and the rows of updateRows, with their tombstones */
+    public byte[] buildRows(byte[] updateRows, byte[] storedRows, Parameters parameters) {
+        output.output().clear();
+        keyCells.output().clear();
+        tombstones.clear();
+        minTimestamp = Long.MAX_VALUE;
+        boolean hasStoredRow = storedRow.reset(storedRows).next();
+        for (updateRow.reset(updateRows); updateRow.next(); ) {
+            for (; hasStoredRow && storedRow.compareKey(updateRow) < 0; hasStoredRow = storedRow.next()) {
+                if (!storedRow.isRegular()) {
+                    tombstones.visitRow(storedRow);
+                }
+            }
+            hasStoredAtom = hasStoredRow
+                    && storedRow.compareKey(updateRow) == 0
+                    && storedAtom.reset(storedRow).next();
+            writeRow(parameters);
+        }
+        byte[] rows = output.output().toByteArray();
+        return keyCells.output().length() == 0
+                ? rows
+                : merger.mergeRowLists(rows, keyCells.output().toByteArray());
+    }
+
+    /** Returns the least timestamp of the last result's increments and deletes. */
+    long getMinTimestamp() {
+        return minTimestamp;
+    }
+
+    long getOpenedCellCount() {
+        return openedCellCount;
+    }
+
+    long getFoldedCellCount() {
+        return foldedCellCount;
+    }
+
+    private void writeRow(Parameters parameters) {
+        boolean hasColumns = updateRow.isRegular() || updateRow.keyKind() == RowKeys.STATIC;
+        long rowDeletionTimestamp = hasColumns ? tombstones.visitRow(updateRow) : Atoms.NO_DELETION;
+        if (hasStoredAtom && storedAtom.columnId() == Atoms.ROW_TOMBSTONE_COLUMN) {
+            rowDeletionTimestamp = Math.max(rowDeletionTimestamp, storedAtom.timestamp());
+        }
+        long maxCellTimestamp = Long.MIN_VALUE;
+        boolean hasKeyCell = false;
+        output.beginRow(updateRow);
+        for (updateAtom.reset(updateRow); updateAtom.next(); ) {
+            if (updateAtom.isTombstone()) {
+                output.writeTombstone(updateAtom.columnId(), null, parameters.deletionTimestamp());
+                minTimestamp = Math.min(minTimestamp, parameters.deletionTimestamp());
+            } else if (updateAtom.hasPath()) {
+                long timestamp = writeIncrement(rowDeletionTimestamp, parameters);
+                minTimestamp = Math.min(minTimestamp, timestamp);
+                maxCellTimestamp = Math.max(maxCellTimestamp, timestamp);
+            } else {
+                hasKeyCell = true;
+            }
+        }
+        output.endRow();
+        if (hasKeyCell) {
+            writeKeyCells(maxCellTimestamp);
+        }
+    }
+
+    /** A restated clustering value must be live for as long as any of the row's counters is. */
+    private void writeKeyCells(long timestamp) {
+        keyCells.beginRow(updateRow);
+        for (AtomCursor atom = updateAtom.reset(updateRow); atom.next(); ) {
+            if (!atom.isTombstone() && !atom.hasPath()) {
+                keyCells.writeCell(
+                        atom.columnId(),
+                        null,
+                        timestamp,
+                        Atoms.NO_EXPIRY,
+                        atom.array(),
+                        atom.valueOffset(),
+                        atom.valueLength());
+            }
+        }
+        keyCells.endRow();
+    }
+
+    /** Writes the cell that takes the current increment, after a fold if one is due, and returns its timestamp. */
+    private long writeIncrement(long rowDeletionTimestamp, Parameters parameters) {
+        int columnId = updateAtom.columnId();
+        long deletionTimestamp = rowDeletionTimestamp;
+        long timestamp = Long.MIN_VALUE;
+        long updateMicros = 0;
+        long sum = 0;
+        int oldCellCount = 0;
+        long oldUpdateMicros = 0;
+        long oldSum = 0;
+        for (; hasStoredAtom && storedAtom.columnId() <= columnId; hasStoredAtom = storedAtom.next()) {
+            if (storedAtom.columnId() < columnId || storedAtom.timestamp() <= deletionTimestamp) {
+                continue;
+            }
+            if (storedAtom.isTombstone()) {
+                deletionTimestamp = storedAtom.timestamp();
+            } else if (storedAtom.timestamp() < parameters.foldTimestamp()) {
+                oldCellCount++;
+                oldUpdateMicros = Math.max(oldUpdateMicros, CounterCells.getUpdateMicros(storedAtom));
+                oldSum += CounterCells.getSum(storedAtom);
+            } else if (CounterCells.getWriterId(storedAtom) == parameters.writerId()
+                    && storedAtom.timestamp() >= parameters.minOpenTimestamp()) {
+                timestamp = storedAtom.timestamp();
+                updateMicros = CounterCells.getUpdateMicros(storedAtom);
+                sum = CounterCells.getSum(storedAtom);
+            }
+        }
+        if (oldCellCount > 1) {
+            foldedCellCount += oldCellCount;
+            output.writeTombstone(columnId, null, parameters.foldTimestamp() - 1);
+            CounterCells.writeCell(
+                    output, columnId, CounterCells.FOLD_WRITER_ID, parameters.foldTimestamp(), oldUpdateMicros, oldSum);
+        }
+        if (timestamp == Long.MIN_VALUE) {
+            openedCellCount++;
+            timestamp = Math.max(parameters.nowMicros(), deletionTimestamp + 1);
+        }
+        CounterCells.writeCell(
+                output,
+                columnId,
+                parameters.writerId(),
+                timestamp,
+                Math.max(parameters.nowMicros(), updateMicros + 1),
+                sum + CounterUpdate.getDelta(updateAtom));
+        return timestamp;
+    }
+}

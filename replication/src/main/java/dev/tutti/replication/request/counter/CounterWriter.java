@@ -1,0 +1,164 @@
+package dev.tutti.replication.request.counter;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tutti.cluster.metadata.CounterPolicy;
+import dev.tutti.cluster.metadata.RestoreState;
+import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.RowMerger;
+import dev.tutti.core.memory.Reusable;
+import dev.tutti.replication.ShardContext;
+import dev.tutti.replication.request.ForwardedStatement;
+import dev.tutti.replication.request.RequestCallback;
+import dev.tutti.replication.request.RequestFailure;
+import dev.tutti.replication.request.attempt.CoordinatorContext;
+import dev.tutti.replication.request.forward.ForwardedHandler;
+import dev.tutti.replication.request.read.ReadCoordinator;
+import dev.tutti.replication.request.routing.Route;
+import dev.tutti.replication.request.write.WriteCoordinator;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Executes the counter updates of the partitions that one shard replicates. A partition has one {@link CounterRound} at a
+ * time, and the increments that arrive meanwhile share the next. See docs/internals/counters.md. Confined to the shard's
+ * event loop.
+ */
+public final class CounterWriter implements ForwardedHandler {
+    /** Bounds the rows that a round adds up and reads, unless one update has more. */
+    private static final int MAX_ROUND_BYTES = 64 << 10;
+
+    /** An update that has had no effect yet. */
+    record PendingUpdate(
+            ForwardedStatement statement,
+            CounterUpdate update,
+            boolean hasDeletion,
+            long deadlineMicros,
+            RequestCallback<byte[]> callback) {}
+
+    /**
+     * @param epoch the table's modification epoch
+     * @param firstUseNanos when this writer first saw that epoch
+     */
+    record TableState(long epoch, long firstUseNanos, RestoreState restoreState) {}
+
+    final CoordinatorContext context;
+    final ReadCoordinator reads;
+    final WriteCoordinator writes;
+    final CounterPolicy policy;
+    final Reusable<RowMerger> merger = new Reusable<>(RowMerger::new);
+    final CounterRowBuilder builder = new CounterRowBuilder();
+    long writeCount;
+
+    private final ShardContext shard;
+
+    /** Has an entry for each partition with a running round. */
+    private final Map<PartitionKey, List<PendingUpdate>> waitingUpdates = new HashMap<>();
+
+    private final Map<Integer, TableState> tableStates = new HashMap<>();
+    private long writerSeed;
+    private long updateCount;
+    private int pendingCount;
+    private long pendingBytes;
+
+    public CounterWriter(CoordinatorContext context, ReadCoordinator reads, WriteCoordinator writes) {
+        this.context = context;
+        this.reads = reads;
+        this.writes = writes;
+        shard = context.shard;
+        policy = CounterPolicy.of(shard.metadata().get().getIdentity());
+        replaceWriterIds();
+    }
+
+    public CounterStatistics getStatistics() {
+        return new CounterStatistics(
+                updateCount, writeCount, builder.getOpenedCellCount(), builder.getFoldedCellCount());
+    }
+
+    @Override
+    public void execute(ForwardedStatement statement, long deadlineMicros, RequestCallback<byte[]> callback) {
+        if (pendingCount >= context.settings.maxInFlightCount()
+                || pendingBytes >= context.settings.maxInFlightBytes()) {
+            callback.onFailure(new RequestFailure.Overloaded("the replica that adds the increments has " + pendingCount
+                    + " counter updates of " + pendingBytes + " bytes waiting"));
+            return;
+        }
+        CounterUpdate update = CounterUpdate.decodeBody(statement.body());
+        updateCount++;
+        pendingCount++;
+        pendingBytes += update.rows().length;
+        List<PendingUpdate> waiting = waitingUpdates.get(statement.key());
+        boolean isIdle = waiting == null;
+        if (waiting == null) {
+            waiting = new ArrayList<>(1);
+            waitingUpdates.put(statement.key(), waiting);
+        }
+        waiting.add(new PendingUpdate(statement, update, update.hasDeletion(), deadlineMicros, callback));
+        if (isIdle) {
+            startRound(statement.key(), waiting);
+        }
+    }
+
+    /** Takes the oldest update and, unless that deletes, the other increments with its consistency level. */
+    private void startRound(PartitionKey key, List<PendingUpdate> waiting) {
+        PendingUpdate first = waiting.getFirst();
+        var taken = new ArrayList<PendingUpdate>(waiting.size());
+        int takenBytes = 0;
+        int keptCount = 0;
+        for (int index = 0; index < waiting.size(); index++) {
+            PendingUpdate pending = waiting.get(index);
+            if (index == 0
+                    || (!first.hasDeletion()
+                            && !pending.hasDeletion()
+                            && takenBytes < MAX_ROUND_BYTES
+                            && pending.update().consistency() == first.update().consistency())) {
+                taken.add(pending);
+                takenBytes += pending.update().rows().length;
+            } else {
+                waiting.set(keptCount++, pending);
+            }
+        }
+        waiting.subList(keptCount, waiting.size()).clear();
+        new CounterRound(this, key, taken, takenBytes).start();
+    }
+
+    /** Call it once per round, when the local replica has its write or never will. */
+    void endRound(PartitionKey key, int roundUpdateCount, int roundBytes) {
+        pendingCount -= roundUpdateCount;
+        pendingBytes -= roundBytes;
+        List<PendingUpdate> waiting = requireNonNull(waitingUpdates.get(key));
+        if (waiting.isEmpty()) {
+            waitingUpdates.remove(key);
+        } else {
+            // A round can end inside the call that starts it.
+            shard.loop().execute(() -> startRound(key, waiting));
+        }
+    }
+
+    /**
+     * Returns the id under which this shard writes to a range. Its storage has the last version of every cell with that
+     * id, because the id changes with each event that can lose one: a start, a failed write, a rebuild and a move.
+     */
+    long getWriterId(Route route) {
+        long id = Bytes.combineHashes(writerSeed, shard.convergence().getIncarnation());
+        return Bytes.combineHashes(id, route.fence.version()) | 1;
+    }
+
+    void replaceWriterIds() {
+        writerSeed = shard.loop().getRandom().nextLong();
+    }
+
+    TableState getTableState(TableMetadata table) {
+        TableState state = tableStates.get(table.id());
+        if (state == null || state.epoch() != table.modificationEpoch()) {
+            tableStates.keySet().removeIf(shard.metadata().get()::isTableDropped);
+            state = new TableState(table.modificationEpoch(), shard.getMonotonicNanos(), table.getRestoreState());
+            tableStates.put(table.id(), state);
+        }
+        return state;
+    }
+}
