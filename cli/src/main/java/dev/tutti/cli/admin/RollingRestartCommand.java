@@ -177,7 +177,7 @@ public final class RollingRestartCommand extends AdminCommand {
             throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         String previousObstacle = "";
-        for (Optional<String> obstacle; (obstacle = askAnyMember(check)).isPresent(); Thread.sleep(POLL_INTERVAL)) {
+        for (Optional<String> obstacle = askAnyMember(check); obstacle.isPresent(); obstacle = askAnyMember(check)) {
             if (System.nanoTime() - startNanos > timeout.toNanos()) {
                 throw new CommandException("after --timeout=" + timeout.toSeconds() + "s, " + obstacle.get());
             }
@@ -185,6 +185,7 @@ public final class RollingRestartCommand extends AdminCommand {
                 previousObstacle = obstacle.get();
                 output.println("  waiting: " + previousObstacle);
             }
+            Thread.sleep(POLL_INTERVAL);
         }
     }
 
