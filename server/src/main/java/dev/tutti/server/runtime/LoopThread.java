@@ -61,6 +61,10 @@ final class LoopThread {
     private long iterationStartCpuNanos;
     private long workNanos;
     private long firstTaskNanos;
+    private long spinNanos;
+
+    /** The time for which this iteration has polled in vain. */
+    private long spunNanos;
 
     /** When another thread first queued a task that this one has not looked for yet. */
     private volatile long wakeupNanos;
@@ -84,7 +88,7 @@ final class LoopThread {
         poller = new ManualIoEventLoop(thread, Sockets.createIoHandlerFactory()) {
             @Override
             protected boolean canBlock() {
-                return !isStopped && arrivingLoops.isEmpty() && !matchesAnyLoop(NettyEventLoop::hasWork);
+                return canWait();
             }
         };
     }
@@ -126,6 +130,11 @@ final class LoopThread {
         arrivingLoops.add(loop);
         poller.wakeup();
         return true;
+    }
+
+    /** Sets for how long the thread polls before it sleeps. Only a {@link Policy} may call this. */
+    void setSpinNanos(long nanos) {
+        spinNanos = nanos;
     }
 
     /** Hands loop over to target, if this thread runs it. Only a {@link Policy} may call this. */
@@ -203,7 +212,8 @@ final class LoopThread {
         workNanos = 0;
         firstTaskNanos = NO_TIME;
         attachArrivingLoops();
-        long startNanos = pollSockets();
+        long waitStartNanos = System.nanoTime();
+        long startNanos = pollSockets(waitStartNanos);
         for (NettyEventLoop loop : loops) {
             loop.getIoLoop().runDueTasks();
             loop.takeForeignTasks(false);
@@ -216,7 +226,8 @@ final class LoopThread {
         long backgroundStartNanos = System.nanoTime();
         runBackgroundSteps(backgroundStartNanos);
         long cpuNanos = THREADS.getCurrentThreadCpuTime();
-        long busyNanos = cpuNanos - iterationStartCpuNanos;
+        long usedNanos = cpuNanos - iterationStartCpuNanos;
+        long busyNanos = Math.max(0, usedNanos - spunNanos);
         iterationStartCpuNanos = cpuNanos;
         long endNanos = System.nanoTime();
         stallDetector.recordIteration(startNanos, endNanos, busyNanos, endNanos - backgroundStartNanos);
@@ -226,6 +237,8 @@ final class LoopThread {
                         endNanos,
                         busyNanos,
                         Math.min(workNanos, busyNanos),
+                        startNanos - waitStartNanos,
+                        Math.max(0, spunNanos + endNanos - startNanos - usedNanos),
                         matchesAnyLoop(NettyEventLoop::hasLocalTasks)));
     }
 
@@ -239,27 +252,42 @@ final class LoopThread {
     }
 
     /** Waits for work and handles the sockets' input. Returns when the wait ended. */
-    private long pollSockets() {
-        long pollNanos = System.nanoTime();
-        // A task that was queued earlier keeps the poll from waiting, unless it has run already.
-        wakeupNanos = NO_TIME;
+    private long pollSockets(long waitStartNanos) {
         long delayNanos = Long.MAX_VALUE;
         for (NettyEventLoop loop : loops) {
             delayNanos = Math.min(delayNanos, loop.getIoLoop().getTimerDelayNanos());
         }
-        if (delayNanos == 0) {
-            poller.runNow();
-        } else {
-            poller.run(delayNanos);
+        // A task that was queued earlier keeps the poll from waiting, unless it has run already.
+        wakeupNanos = NO_TIME;
+        spunNanos = 0;
+        boolean hasPolled = (spinNanos > 0 || delayNanos == 0)
+                && (spinUntilWork(waitStartNanos, Math.min(spinNanos, delayNanos)) || spunNanos >= delayNanos);
+        if (!hasPolled) {
+            poller.run(delayNanos - spunNanos);
         }
         long startNanos = firstTaskNanos == NO_TIME ? System.nanoTime() : firstTaskNanos;
-        long idleNanos = Math.min(delayNanos, startNanos - pollNanos);
+        long idleNanos = Math.min(delayNanos, startNanos - waitStartNanos);
         long foreignNanos = wakeupNanos;
         if (foreignNanos != NO_TIME && !loops.isEmpty()) {
-            idleNanos = Math.clamp(foreignNanos - pollNanos, 0, idleNanos);
+            idleNanos = Math.clamp(foreignNanos - waitStartNanos, 0, idleNanos);
         }
-        stallDetector.recordWakeup(pollNanos + idleNanos, startNanos);
+        stallDetector.recordWakeup(waitStartNanos + idleNanos, startNanos);
         return startNanos;
+    }
+
+    /** Polls without sleeping, at least once, and returns whether it has found work within timeoutNanos. */
+    private boolean spinUntilWork(long startNanos, long timeoutNanos) {
+        while (poller.runNow() == 0 && canWait()) {
+            spunNanos = System.nanoTime() - startNanos;
+            if (spunNanos >= timeoutNanos) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean canWait() {
+        return !isStopped && arrivingLoops.isEmpty() && !matchesAnyLoop(NettyEventLoop::hasWork);
     }
 
     private void runTasks() {

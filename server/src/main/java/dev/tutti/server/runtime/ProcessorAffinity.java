@@ -8,11 +8,13 @@ import java.util.BitSet;
  * Thread-safe.
  */
 public final class ProcessorAffinity {
-    public static final ProcessorAffinity NONE = new ProcessorAffinity(new BitSet());
+    public static final ProcessorAffinity NONE = new ProcessorAffinity(new BitSet(), 0);
 
     private final BitSet workerProcessors;
+    private final int reservedCount;
 
-    private ProcessorAffinity(BitSet workerProcessors) {
+    private ProcessorAffinity(BitSet workerProcessors, int reservedCount) {
+        this.reservedCount = reservedCount;
         this.workerProcessors = workerProcessors;
     }
 
@@ -30,7 +32,12 @@ public final class ProcessorAffinity {
         }
         var workerProcessors = new BitSet();
         processors.stream().skip(loopCount).forEach(workerProcessors::set);
-        return new ProcessorAffinity(workerProcessors);
+        return new ProcessorAffinity(workerProcessors, loopCount);
+    }
+
+    /** Returns whether a thread may spend idle time on latency: the node has four or more processors to itself. */
+    public boolean hasSpareProcessors() {
+        return workerProcessors.cardinality() + reservedCount >= 4;
     }
 
     public boolean isActive() {

@@ -13,12 +13,14 @@ import java.util.function.BiFunction;
 public final class ShardThreads {
     private final List<LoopThread> threads = new ArrayList<>();
     private final List<NettyEventLoop> loops = new ArrayList<>();
+    private final boolean hasSpareProcessors;
     private final ThreadCountPolicy countPolicy;
 
     /** Confined to its thread. */
     private final class ThreadState implements LoopThread.Policy {
         private final int index;
         private final Pacer pacer = new Pacer();
+        private final SpinPolicy spinPolicy = new SpinPolicy(System.nanoTime());
 
         ThreadState(int index) {
             this.index = index;
@@ -26,7 +28,9 @@ public final class ShardThreads {
 
         @Override
         public void handleIterationEnd(LoopThread thread, Iteration iteration) {
-            if (countPolicy.recordIteration(index, iteration)) {
+            spinPolicy.recordIteration(iteration);
+            boolean favorsLatency = hasSpareProcessors && !spinPolicy.isContended();
+            if (countPolicy.recordIteration(index, iteration, favorsLatency)) {
                 threads.forEach(each -> each.getPoller().wakeup());
             }
             int threadCount = getActiveCount();
@@ -35,18 +39,22 @@ public final class ShardThreads {
                     thread.moveLoop(loops.get(shard), threads.get(shard % threadCount));
                 }
             }
+            thread.setSpinNanos(favorsLatency ? spinPolicy.getSpinNanos() : 0);
             long pauseNanos = pacer.computePauseNanos(iteration);
             // With several threads a request would wait for a pause at each hop between them.
-            if (pauseNanos > 0 && threadCount == 1) {
+            if (pauseNanos > 0 && threadCount == 1 && !favorsLatency) {
                 LockSupport.parkNanos(pauseNanos);
             }
         }
     }
 
+    /** @param hasSpareProcessors see {@link ProcessorAffinity#hasSpareProcessors} */
     ShardThreads(
             int shardCount,
+            boolean hasSpareProcessors,
             BiFunction<Integer, LoopThread.Policy, LoopThread> createThread,
             BiFunction<Integer, LoopThread, NettyEventLoop> createLoop) {
+        this.hasSpareProcessors = hasSpareProcessors;
         countPolicy = new ThreadCountPolicy(shardCount, Runtime.getRuntime().availableProcessors(), System.nanoTime());
         for (int index = 0; index < shardCount; index++) {
             threads.add(createThread.apply(index, new ThreadState(index)));

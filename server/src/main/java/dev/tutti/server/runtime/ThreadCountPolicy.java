@@ -23,6 +23,15 @@ final class ThreadCountPolicy {
     /** A thread that spends this share of its time in tasks has no room for a collection or a peer's failure. */
     private static final double MIN_FULL_WORK_SHARE = 0.8;
 
+    /**
+     * The same for a node that spends idle time on latency. Requests hardly queue at this share, and a peer's failure
+     * raises it by half, so no thread is added just when the code that handles the failure runs.
+     */
+    private static final double MIN_BUSY_WORK_SHARE = 0.35;
+
+    /** The same if the larger count would take processors that the log, the collector and background work use. */
+    private static final double MIN_VERY_BUSY_WORK_SHARE = 0.6;
+
     /** Taking the last processor from the log and the collector costs more latency than shorter iterations save. */
     private static final long MIN_OVERLOADED_ITERATION_NANOS = 1_000_000;
 
@@ -31,6 +40,9 @@ final class ThreadCountPolicy {
 
     /** The most work, as a share of a short window, that a thread gets from a lower count. Larger batches then shrink it. */
     private static final double MAX_WORK_SHARE = 0.85;
+
+    /** The same for a node that spends idle time on latency, as a part of the share at which the count would grow again. */
+    private static final double MAX_BUSY_RATIO = 0.8;
 
     /** A count that was full sooner than this after a decrease is tried again only after a delay, which then doubles. */
     private static final long TRIAL_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -85,8 +97,12 @@ final class ThreadCountPolicy {
         Arrays.fill(lastWorkShares, 0);
     }
 
-    /** Called by the thread of threadIndex after each iteration. Returns whether the count has changed. */
-    boolean recordIteration(int threadIndex, Iteration iteration) {
+    /**
+     * Called by the thread of threadIndex after each iteration. Returns whether the count has changed.
+     *
+     * @param favorsLatency whether idle processors may be spent on shorter queues
+     */
+    boolean recordIteration(int threadIndex, Iteration iteration, boolean favorsLatency) {
         Window window = windows[threadIndex];
         window.cpuNanos += iteration.cpuNanos();
         window.workNanos += iteration.workNanos();
@@ -96,10 +112,10 @@ final class ThreadCountPolicy {
         }
         windows[threadIndex] = new Window();
         windows[threadIndex].startNanos = iteration.endNanos();
-        return evaluateWindow(threadIndex, window, iteration.endNanos());
+        return evaluateWindow(threadIndex, window, iteration.endNanos(), favorsLatency);
     }
 
-    private synchronized boolean evaluateWindow(int threadIndex, Window window, long nowNanos) {
+    private synchronized boolean evaluateWindow(int threadIndex, Window window, long nowNanos, boolean favorsLatency) {
         int count = threadCount;
         int largerCount = findLargerCount(count);
         long durationNanos = nowNanos - window.startNanos;
@@ -107,7 +123,7 @@ final class ThreadCountPolicy {
         peakWorkShare =
                 Math.max(peakWorkShare, Arrays.stream(lastWorkShares, 0, count).sum());
         boolean isFull = largerCount < processorCount
-                && (window.workNanos > MIN_FULL_WORK_SHARE * durationNanos
+                && (window.workNanos > (favorsLatency ? getBusyWorkShare(largerCount) : MIN_FULL_WORK_SHARE) * durationNanos
                         || window.exceeds(MIN_FULL_UTILIZATION, MIN_FULL_ITERATION_NANOS, nowNanos));
         boolean isOverloaded = window.exceeds(MIN_OVERLOADED_UTILIZATION, MIN_OVERLOADED_ITERATION_NANOS, nowNanos);
         if (largerCount > count && window.startNanos - changeNanos >= 0 && (isFull || isOverloaded)) {
@@ -116,7 +132,7 @@ final class ThreadCountPolicy {
                     hasTrialFailed ? Math.clamp(2 * retryDelayNanos, MIN_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS) : 0;
             setThreadCount(largerCount, nowNanos);
         } else if (nowNanos - longStartNanos >= LONG_WINDOW_NANOS) {
-            endLongWindow(nowNanos);
+            endLongWindow(nowNanos, favorsLatency);
         }
         if (count != threadCount) {
             LOGGER.debug(
@@ -129,18 +145,23 @@ final class ThreadCountPolicy {
         return count != threadCount;
     }
 
-    private void endLongWindow(long nowNanos) {
+    private void endLongWindow(long nowNanos, boolean favorsLatency) {
         int smallerCount = Math.ceilDiv(threadCount, 2);
         // The first thread gets the most shards.
         double firstThreadShare = (double) Math.ceilDiv(shardCount, smallerCount) / shardCount;
         double workShare = peakWorkShare * firstThreadShare;
+        double maxWorkShare = favorsLatency ? MAX_BUSY_RATIO * getBusyWorkShare(threadCount) : MAX_WORK_SHARE;
         // A load that has nearly ended needs no delay.
-        boolean isDue = nowNanos - changeNanos >= retryDelayNanos || workShare < MAX_WORK_SHARE / 4;
-        if (smallerCount < threadCount && workShare < MAX_WORK_SHARE && isDue) {
+        boolean isDue = nowNanos - changeNanos >= retryDelayNanos || workShare < maxWorkShare / 4;
+        if (smallerCount < threadCount && workShare < maxWorkShare && isDue) {
             setThreadCount(smallerCount, nowNanos);
         }
         longStartNanos = nowNanos;
         peakWorkShare = 0;
+    }
+
+    private double getBusyWorkShare(int largerCount) {
+        return 2 * largerCount <= processorCount ? MIN_BUSY_WORK_SHARE : MIN_VERY_BUSY_WORK_SHARE;
     }
 
     /** The counts in use are shardCount and its repeated halves, rounded up. */

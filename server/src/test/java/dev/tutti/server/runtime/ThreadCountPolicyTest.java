@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 class ThreadCountPolicyTest {
     private long nowNanos = 1_000_000_000;
     private ThreadCountPolicy policy = new ThreadCountPolicy(6, 8, nowNanos);
+    private boolean favorsLatency;
 
     @Test
     void keepsOneThreadThatIsBusyWithSmallBatches() {
@@ -68,6 +69,27 @@ class ThreadCountPolicyTest {
     }
 
     @Test
+    void spreadsAModerateLoadOverTheReservedProcessorsIfItFavorsLatency() {
+        favorsLatency = true;
+
+        runIterations(200, 250, 150, 60);
+        assertThat(policy.getThreadCount()).isOne();
+
+        runIterations(200, 250, 200, 120);
+        assertThat(policy.getThreadCount()).isEqualTo(3);
+
+        // Two threads would be 45% busy, and one would soon be added again.
+        runIterations(30_000, 250, 200, 75);
+        assertThat(policy.getThreadCount()).isEqualTo(3);
+
+        runIterations(200, 250, 200, 170);
+        assertThat(policy.getThreadCount()).isEqualTo(6);
+
+        runIterations(4_500, 2_500, 30, 10);
+        assertThat(policy.getThreadCount()).isOne();
+    }
+
+    @Test
     void takesTheLastProcessorOnlyUnderOverload() {
         policy = new ThreadCountPolicy(2, 2, nowNanos);
 
@@ -90,7 +112,7 @@ class ThreadCountPolicyTest {
         var pacer = new Pacer();
         long pauseNanos = 0;
         for (int index = 0; index < 100; index++) {
-            pauseNanos = pacer.computePauseNanos(new Iteration(0, cpuNanos, 0, hasTasksLeft));
+            pauseNanos = pacer.computePauseNanos(new Iteration(0, cpuNanos, 0, 0, 0, hasTasksLeft));
         }
         return pauseNanos;
     }
@@ -101,7 +123,7 @@ class ThreadCountPolicyTest {
             nowNanos += periodMicros * 1000;
             for (int thread = 0; thread < policy.getThreadCount(); thread++) {
                 var _ = policy.recordIteration(
-                        thread, new Iteration(nowNanos, cpuMicros * 1000, workMicros * 1000, false));
+                        thread, new Iteration(nowNanos, cpuMicros * 1000, workMicros * 1000, 0, 0, false), favorsLatency);
             }
         }
     }
