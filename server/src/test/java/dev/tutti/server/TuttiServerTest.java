@@ -286,6 +286,7 @@ class TuttiServerTest {
                 new Demand(Double.MAX_VALUE, false),
                 computeDistantDeadline(),
                 scratchDirectory,
+                true,
                 () -> checkCount.incrementAndGet() > 100);
 
         assertThat(requestCount).isPositive();
@@ -306,7 +307,12 @@ class TuttiServerTest {
         Path scratchDirectory = directory.resolve("scratch");
 
         assertThat(WarmUp.run(
-                        configuration, new Demand(0, false), computeDistantDeadline(), scratchDirectory, () -> false))
+                        configuration,
+                        new Demand(0, false),
+                        computeDistantDeadline(),
+                        scratchDirectory,
+                        false,
+                        () -> false))
                 .isPositive();
         assertThat(scratchDirectory).doesNotExist();
     }

@@ -5,6 +5,7 @@ import dev.tutti.bench.BenchCommand;
 import dev.tutti.server.runtime.ProcessorAffinity;
 import dev.tutti.server.runtime.ThreadPriorities;
 import dev.tutti.server.warmup.ClassPreloader;
+import io.netty.util.ResourceLeakDetector;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -29,6 +30,8 @@ public final class BenchTuning {
     }
 
     private static void tuneProcess() {
+        // Sampled leak detection records stack traces on the driver's I/O threads.
+        ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
         ClassPreloader.preloadJar(BenchCommand.class, _ -> true);
         ClassPreloader.preloadJar(CqlSession.class, DRIVER_REQUEST_PATH.asMatchPredicate());
         JDK_REQUEST_PATH.forEach(ClassPreloader::preloadClass);

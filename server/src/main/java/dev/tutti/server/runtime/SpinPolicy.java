@@ -34,7 +34,8 @@ final class SpinPolicy {
     }
 
     void recordIteration(Iteration iteration) {
-        meanIdleNanos += (Math.min(iteration.idleNanos(), MAX_IDLE_SAMPLE_NANOS) - meanIdleNanos) / MEAN_ITERATION_COUNT;
+        meanIdleNanos +=
+                (Math.min(iteration.idleNanos(), MAX_IDLE_SAMPLE_NANOS) - meanIdleNanos) / MEAN_ITERATION_COUNT;
         lostNanos += iteration.lostNanos();
         long nowNanos = iteration.endNanos();
         if (nowNanos - windowStartNanos >= WINDOW_NANOS) {

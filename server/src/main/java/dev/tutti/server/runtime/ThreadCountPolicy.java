@@ -123,7 +123,8 @@ final class ThreadCountPolicy {
         peakWorkShare =
                 Math.max(peakWorkShare, Arrays.stream(lastWorkShares, 0, count).sum());
         boolean isFull = largerCount < processorCount
-                && (window.workNanos > (favorsLatency ? getBusyWorkShare(largerCount) : MIN_FULL_WORK_SHARE) * durationNanos
+                && (window.workNanos
+                                > (favorsLatency ? getBusyWorkShare(largerCount) : MIN_FULL_WORK_SHARE) * durationNanos
                         || window.exceeds(MIN_FULL_UTILIZATION, MIN_FULL_ITERATION_NANOS, nowNanos));
         boolean isOverloaded = window.exceeds(MIN_OVERLOADED_UTILIZATION, MIN_OVERLOADED_ITERATION_NANOS, nowNanos);
         if (largerCount > count && window.startNanos - changeNanos >= 0 && (isFull || isOverloaded)) {

@@ -76,8 +76,8 @@ public final class ThreadPriorities {
     }
 
     /**
-     * Moves the optimizing compiler and the concurrent collector to the background. Threads that they start inherit
-     * that.
+     * Moves the optimizing compiler and the concurrent collector to the background, and them and the fast compiler off
+     * the loops' processors. Threads that they start inherit that.
      */
     public static void demoteJvmWorkers(ProcessorAffinity affinity) {
         if (!Linux.IS_AVAILABLE) {
@@ -85,9 +85,12 @@ public final class ThreadPriorities {
         }
         try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
             for (Path thread : threads.toList()) {
-                if (JVM_WORKER_PREFIXES.stream().anyMatch(Files.readString(thread.resolve("comm"))::startsWith)) {
-                    int threadId = Integer.parseInt(thread.getFileName().toString());
+                String name = Files.readString(thread.resolve("comm"));
+                int threadId = Integer.parseInt(thread.getFileName().toString());
+                if (JVM_WORKER_PREFIXES.stream().anyMatch(name::startsWith)) {
                     setPriority(threadId, Priority.BACKGROUND);
+                    affinity.restrictWorker(threadId);
+                } else if (name.startsWith("C1 Compiler") && affinity.hasSpareProcessors()) {
                     affinity.restrictWorker(threadId);
                 }
             }

@@ -158,7 +158,9 @@ final class ScratchCluster implements AutoCloseable {
         values.put("listen_address", address);
         values.put("rack", address);
         // A short interval speeds up the start, but loops that wait for a busy CPU would miss it.
-        values.put("cluster.probe_interval", isLowPriority ? "1s" : "300ms");
+        values.put(
+                "cluster.probe_interval",
+                isLowPriority && Runtime.getRuntime().availableProcessors() < 4 ? "1s" : "300ms");
         values.put(
                 "shards", Integer.toString(Math.min(2, realConfiguration.node().getEffectiveShardCount())));
         values.put("internode.port", Integer.toString(internodePort));

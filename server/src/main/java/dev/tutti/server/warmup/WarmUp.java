@@ -1,5 +1,6 @@
 package dev.tutti.server.warmup;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.tutti.server.config.Configuration;
 import java.io.IOException;
 import java.lang.management.CompilationMXBean;
@@ -24,9 +25,10 @@ public final class WarmUp {
     private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
 
     /** The load ends early after a period of this length in which the compiler was mostly idle. */
-    private static final long CHECK_PERIOD_MILLIS = 1_000;
+    private static final long CHECK_PERIOD_MILLIS = 500;
 
-    private static final long MAX_IDLE_COMPILATION_MILLIS = CHECK_PERIOD_MILLIS / 5;
+    /** The share of the period for which the compiler's threads may have worked, on average. */
+    private static final double MAX_IDLE_COMPILER_SHARE = 0.15;
 
     /** Below this count, an idle compiler means that the load is slow, not that the code is compiled. */
     private static final long MIN_REQUEST_COUNT = 50_000;
@@ -48,7 +50,7 @@ public final class WarmUp {
      *
      * @param requestsPerSecond of clients. A lighter load needs less compiled code, and so less time
      * @param isJoining whether the node is about to get its first ranges. Requests wait for it from then on, so under
-     *     any load it may take the whole timeout, at a low priority
+     *     any load it may take the whole timeout
      */
     public record Demand(double requestsPerSecond, boolean isJoining) {
         public boolean needsCompiledCode() {
@@ -75,6 +77,7 @@ public final class WarmUp {
     /**
      * Blocks until about deadlineNanos at most. A failure is logged, since the node works without this.
      *
+     * @param isLowPriority whether the scratch cluster yields to the real node, which has work meanwhile
      * @return the number of synthetic requests that succeeded, or 0 after a failure
      */
     public static long run(
@@ -82,10 +85,10 @@ public final class WarmUp {
             Demand demand,
             long deadlineNanos,
             Path scratchDirectory,
+            boolean isLowPriority,
             BooleanSupplier isCancelled) {
         BooleanSupplier isOver = () -> isCancelled.getAsBoolean() || hasPassed(deadlineNanos);
         LOGGER.info("Warming up on a scratch cluster before opening the client port");
-        boolean isLowPriority = demand.isJoining() && demand.needsCompiledCode();
         try (var cluster = new ScratchCluster(scratchDirectory, configuration, isLowPriority)) {
             var load = new SyntheticLoad(cluster.start(deadlineNanos));
             long requestCount = load.runBatches();
@@ -93,7 +96,7 @@ public final class WarmUp {
             requestCount += runLoad(load, OUTAGE_NANOS, isOver);
             requestCount += isOver.getAsBoolean() ? 0 : runLoadUntil(load, cluster.restartNode(), isOver);
             requestCount += isOver.getAsBoolean() ? 0 : runLoadUntil(load, cluster.addNode(), isOver);
-            requestCount += demand.needsCompiledCode() ? runUntilCompiled(load, isOver) : 0;
+            requestCount += demand.needsCompiledCode() ? runUntilCompiled(load, requestCount, isOver) : 0;
             LOGGER.info("Warmed up with {} requests", requestCount);
             return requestCount;
         } catch (TimeoutException _) {
@@ -122,14 +125,19 @@ public final class WarmUp {
         return requestCount;
     }
 
-    private static long runUntilCompiled(SyntheticLoad load, BooleanSupplier isOver) throws IOException {
+    private static long runUntilCompiled(SyntheticLoad load, long earlierCount, BooleanSupplier isOver)
+            throws IOException {
         CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+        int threadCount = Integer.parseInt(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                .getVMOption("CICompilerCount")
+                .getValue());
+        double maxIdleMillis = MAX_IDLE_COMPILER_SHARE * threadCount * CHECK_PERIOD_MILLIS;
         long requestCount = 0;
         while (compiler != null && !isOver.getAsBoolean()) {
             long previousCompilationMillis = compiler.getTotalCompilationTime();
             requestCount += runLoad(load, TimeUnit.MILLISECONDS.toNanos(CHECK_PERIOD_MILLIS), isOver);
-            if (requestCount >= MIN_REQUEST_COUNT
-                    && compiler.getTotalCompilationTime() - previousCompilationMillis < MAX_IDLE_COMPILATION_MILLIS) {
+            if (earlierCount + requestCount >= MIN_REQUEST_COUNT
+                    && compiler.getTotalCompilationTime() - previousCompilationMillis < maxIdleMillis) {
                 break;
             }
         }

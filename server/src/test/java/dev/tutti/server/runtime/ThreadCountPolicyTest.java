@@ -123,7 +123,9 @@ class ThreadCountPolicyTest {
             nowNanos += periodMicros * 1000;
             for (int thread = 0; thread < policy.getThreadCount(); thread++) {
                 var _ = policy.recordIteration(
-                        thread, new Iteration(nowNanos, cpuMicros * 1000, workMicros * 1000, 0, 0, false), favorsLatency);
+                        thread,
+                        new Iteration(nowNanos, cpuMicros * 1000, workMicros * 1000, 0, 0, false),
+                        favorsLatency);
             }
         }
     }
