@@ -1,5 +1,7 @@
 package dev.tutti.bench;
 
+import dev.tutti.bench.command.ConditionalCommand;
+
 import dev.tutti.bench.command.BenchCommandLines;
 import dev.tutti.bench.command.BootstrapCommand;
 import dev.tutti.bench.command.BreadthCommand;
@@ -32,7 +34,7 @@ import picocli.CommandLine.Command;
             TombstonesCommand.class,
             BootstrapCommand.class,
             OverloadCommand.class,
-            CountersCommand.class,
+            CountersCommand.class, ConditionalCommand.class,
             BreadthCommand.class,
             HostileCommand.class,
             RecordCommand.class,

@@ -1,5 +1,7 @@
 package dev.tutti.bench.keyed;
 
+import java.util.Map;
+
 import com.datastax.oss.driver.api.core.CqlSession;
 import dev.tutti.bench.check.Violations;
 import dev.tutti.bench.load.OperationSource;
@@ -12,4 +14,7 @@ public interface KeyedWorkload {
 
     /** Reads every updated key, and reports the wrong values. All other requests must have completed. */
     void checkFinalValues(Violations violations);
+
+/** Returns further figures for the report, by name. */
+default Map<String, Double> getResults() { return Map.of(); }
 }

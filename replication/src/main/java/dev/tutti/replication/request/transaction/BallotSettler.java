@@ -41,7 +41,8 @@ final class BallotSettler {
     private final StatementForwarder forwarder;
     private final long timeoutNanos;
     private int inFlightCount;
-    private boolean isScanning;
+    private boolean hasBacklog;
+private boolean isScanning;
     private long scannedEpoch = -1;
     private long nextScanNanos;
 
@@ -65,8 +66,10 @@ final class BallotSettler {
     }
 
     private void settleOpenBallots() {
-        acceptor.listOpenBallots(shard.getMonotonicNanos() - timeoutNanos, MAX_IN_FLIGHT_COUNT - inFlightCount)
-                .forEach(this::settle);
+        int maxCount = MAX_IN_FLIGHT_COUNT - inFlightCount;
+Map<PartitionKey, Long> ballots = acceptor.listOpenBallots(shard.getMonotonicNanos() - timeoutNanos, maxCount);
+hasBacklog = ballots.size() == maxCount;
+ballots.forEach(this::settle);
     }
 
     /** The request joins the partition's queue, so it preempts no round. */
@@ -87,7 +90,7 @@ final class BallotSettler {
             @Override
             public void onSuccess(byte[] response) {
                 acceptor.closeBallots(key, ballot);
-                if (--inFlightCount == 0) {
+                if (--inFlightCount == 0 && hasBacklog) {
                     shard.loop().executeBackground("settle ballots", BallotSettler.this::settleOpenBallots);
                 }
             }

@@ -46,6 +46,9 @@ final class PartitionAcceptor {
         Queue<ActiveVote> waitingVotes;
 
         long openBallot;
+/** A marker can overtake the votes that wait here. */
+long committedBallot;
+
         long lastVoteNanos;
 
         /** The last vote if it was a promise, with the version and the incarnation under which it was made. */
@@ -96,10 +99,7 @@ final class PartitionAcceptor {
     /** Forgets the ballots of a partition up to committedBallot. */
     void closeBallots(PartitionKey key, long committedBallot) {
         Slot slot = slots.get(key);
-        if (slot != null && slot.openBallot <= committedBallot) {
-            slot.openBallot = BallotRow.NO_BALLOT;
-            removeIfIdle(key, slot);
-        }
+        if (slot != null) { slot.committedBallot = Math.max(slot.committedBallot, committedBallot); removeIfIdle(key, slot); }
     }
 
     private Slot getSlot(PartitionKey key) {
@@ -107,7 +107,7 @@ final class PartitionAcceptor {
     }
 
     private void removeIfIdle(PartitionKey key, Slot slot) {
-        if (slot.activeVote == null && slot.openBallot == BallotRow.NO_BALLOT) {
+        if (slot.activeVote == null && slot.openBallot <= slot.committedBallot) {
             slots.remove(key);
         }
     }
