@@ -1,0 +1,98 @@
+package dev.tutti.simulator.scenario.transaction;
+
+import dev.tutti.cluster.metadata.InternalTable;
+import dev.tutti.replication.DataNode;
+import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.simulator.transaction.TransactionWorkload;
+import java.time.Duration;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import static dev.tutti.simulator.scenario.transaction.PaxosScenario.ROW;
+import static dev.tutti.simulator.scenario.transaction.PaxosScenario.TABLE;
+import static dev.tutti.simulator.scenario.transaction.PaxosScenario.TIMEOUT;
+import static dev.tutti.simulator.scenario.transaction.PaxosScenario.involves;
+import static dev.tutti.simulator.scenario.transaction.PaxosScenario.isFrom;
+import static dev.tutti.simulator.scenario.transaction.PaxosScenario.isOfKind;
+import static dev.tutti.simulator.scenario.transaction.PaxosScenario.isTo;
+import dev.tutti.simulator.scenario.transaction.PaxosScenario.Kind;
+
+/** What becomes of ballots whose proposer has stopped, and of finished ones. */
+class OpenBallotTest {
+    private static final String SELECT = "SELECT a FROM " + TABLE + ROW;
+
+    /** Leaves a claim that all replicas have accepted, and that none has committed. */
+    private static PaxosScenario createUncommittedClaim() {
+        var paxos = new PaxosScenario(false, 3_600);
+        paxos.hold(isOfKind(Kind.ACCEPT));
+        var _ = paxos.startClaim(paxos.first, "a", 1);
+        paxos.first.getMachine().killProcess();
+        paxos.deliver(isOfKind(Kind.ACCEPT));
+        paxos.runUntilIdle();
+        paxos.holdNothing();
+        assertThat(paxos.getValues(paxos.start(paxos.second, SELECT))).isEmpty();
+        return paxos;
+    }
+
+    @Test
+    void commitsADecidedUpdateWithoutAFurtherStatement() {
+        PaxosScenario paxos = createUncommittedClaim();
+
+        paxos.simulation.runFor(TIMEOUT.multipliedBy(2));
+
+        assertThat(paxos.getValues(paxos.start(paxos.second, SELECT))).containsExactly(1);
+    }
+
+    @Test
+    void findsAnOpenBallotAfterARestartOfAllNodes() {
+        PaxosScenario paxos = createUncommittedClaim();
+        paxos.scenario.cluster.getNodes().forEach(node -> node.getMachine().losePower());
+        paxos.scenario.cluster.getNodes().forEach(SimulatedNode::start);
+        paxos.resumeRepair();
+
+        paxos.simulation.runFor(TIMEOUT.multipliedBy(4));
+
+        assertThat(paxos.getValues(paxos.start(paxos.second, SELECT))).containsExactly(1);
+        assertThat(TransactionWorkload.findOpenBallot(paxos.scenario.cluster)).isEmpty();
+    }
+
+    @Test
+    void waitsForRepairBeforeItVoidsAProposalThatIsBackdated() {
+        var paxos = new PaxosScenario(false, 5);
+        paxos.hold(isOfKind(Kind.COMMIT));
+        var _ = paxos.startClaim(paxos.first, "a", 1);
+        paxos.hold(involves(paxos.first));
+        paxos.simulation.runFor(Duration.ofSeconds(6));
+
+        var laterClaim = paxos.startClaim(paxos.second, "b", 2);
+        paxos.simulation.runFor(Duration.ofSeconds(2));
+        assertThat(laterClaim).isNotDone();
+        paxos.resumeRepair();
+
+        assertThat(paxos.getValues(laterClaim)).containsExactly(0, 1);
+    }
+
+    @Test
+    void purgesFinishedBallotsAndRefusesTheirDelayedVotes() {
+        var paxos = new PaxosScenario(false, 5);
+        paxos.hold(isTo(paxos.third).and(isOfKind(Kind.ACCEPT)));
+        assertThat(paxos.isApplied(paxos.startClaim(paxos.first, "a", 1))).isTrue();
+        paxos.holdNothing();
+        assertThat(paxos.isApplied(paxos.start(paxos.second, "DELETE FROM " + TABLE + ROW + " IF EXISTS"))).isTrue();
+        paxos.resumeRepair();
+        paxos.scenario.purge();
+
+        paxos.deliver(isOfKind(Kind.ACCEPT));
+        paxos.runUntilIdle();
+
+        int ballotTableId = InternalTable.BALLOTS.getTableId(paxos.scenario.cluster.getTable("claims").id());
+        paxos.scenario.cluster.waitUntilNone(() -> {
+            paxos.scenario.compact(paxos.third);
+            return paxos.simulation.await(paxos.third.call(DataNode::estimateTableSizes)).getFirst().containsKey(ballotTableId)
+                    ? Optional.of("the ballot table has files")
+                    : Optional.empty();
+        });
+        assertThat(paxos.read(paxos.third)).isEmpty();
+    }
+}
