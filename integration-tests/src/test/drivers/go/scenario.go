@@ -89,6 +89,29 @@ func checkUserType(session *gocql.Session) {
 	roundTrip(map[string]interface{}{"name": "car", "volume": 7})
 }
 
+// The result columns of one prepared statement differ with its outcome.
+func checkConditionalStatements(session *gocql.Session) {
+	requireSuccess(session.Query("CREATE TABLE golang.handles (handle text PRIMARY KEY, owner int)").Exec())
+	const claim = "INSERT INTO golang.handles (handle, owner) VALUES ('ada', ?) IF NOT EXISTS"
+	for owner := 1; owner <= 2; owner++ {
+		row := map[string]interface{}{}
+		isApplied, err := session.Query(claim, owner).SerialConsistency(gocql.LocalSerial).MapScanCAS(row)
+		requireSuccess(err)
+		if isApplied != (owner == 1) || (!isApplied && row["owner"] != 1) {
+			log.Panicf("the claim of owner=%d has isApplied=%t and row=%v", owner, isApplied, row)
+		}
+	}
+	requireSuccess(session.Query(claim, 3).Exec())
+	batch := session.NewBatch(gocql.LoggedBatch)
+	batch.Query("UPDATE golang.handles SET owner = ? WHERE handle = 'ada' IF owner = ?", 3, 1)
+	isApplied, rows, err := session.MapExecuteBatchCAS(batch, map[string]interface{}{})
+	requireSuccess(err)
+	requireSuccess(rows.Close())
+	if !isApplied {
+		log.Panic("the conditional batch was not applied")
+	}
+}
+
 func main() {
 	cluster := gocql.NewCluster(os.Args[1])
 	// The defaults of 600 ms would test the speed of nodes that have just started.
@@ -118,6 +141,7 @@ func main() {
 	}
 
 	checkUserType(session)
+	checkConditionalStatements(session)
 
 	controlNodes("kill", "1")
 	retryUntilSuccess(session.Query("ALTER TABLE golang.likes ADD IF NOT EXISTS album text").Exec)

@@ -54,6 +54,21 @@ async function checkUserType() {
   await roundTrip({ name: 'car', volume: 7 });
 }
 
+/** The result columns of one prepared statement differ with its outcome. */
+async function checkConditionalStatements() {
+  await client.execute('CREATE TABLE node.handles (handle text PRIMARY KEY, owner int)');
+  const claim = "INSERT INTO node.handles (handle, owner) VALUES ('ada', ?) IF NOT EXISTS";
+  const transfer = "UPDATE node.handles SET owner = ? WHERE handle = 'ada' IF owner = ?";
+  const options = { prepare: true };
+  assert.ok((await client.execute(claim, [1], options)).wasApplied());
+  assert.deepEqual((await client.execute(claim, [2], options)).first().values(), [false, 'ada', 1]);
+  assert.deepEqual((await client.execute(transfer, [3, 2], options)).first().values(), [false, 1]);
+  assert.ok((await client.batch([{ query: transfer, params: [3, 1] }], options)).wasApplied());
+  const consistency = cassandra.types.consistencies.serial;
+  const rows = await client.execute("SELECT owner FROM node.handles WHERE handle = 'ada'", [], { consistency });
+  assert.equal(rows.first().owner, 3);
+}
+
 try {
   await client.connect();
   assert.deepEqual(client.hosts.values().map((host) => host.rack).sort(), ['rack1', 'rack2', 'rack3']);
@@ -72,6 +87,7 @@ try {
   );
   await assertPagedTitles();
   await checkUserType();
+  await checkConditionalStatements();
 
   await controlFirstNode('kill');
   await waitUntil('the driver sees the node down', () => !contactPoint.isUp());

@@ -55,6 +55,22 @@ def check_user_type(cluster: Any, session: Any) -> None:
     assert session.execute(select).one().device.volume == 7
 
 
+def check_conditional_statements(session: Any) -> None:
+    """The result columns of one prepared statement differ with its outcome."""
+    session.execute("CREATE TABLE python.handles (handle text PRIMARY KEY, owner int)")
+    claim = session.prepare("INSERT INTO python.handles (handle, owner) VALUES ('ada', ?) IF NOT EXISTS")
+    assert session.execute(claim, [1]).was_applied
+    assert tuple(session.execute(claim, [2]).one()) == (False, "ada", 1)
+    transfer = session.prepare("UPDATE python.handles SET owner = ? WHERE handle = 'ada' IF owner = ?")
+    assert tuple(session.execute(transfer, [3, 2]).one()) == (False, 1)
+    batch = BatchStatement()
+    batch.add(transfer, [3, 1])
+    assert session.execute(batch).was_applied
+    select = session.prepare("SELECT owner FROM python.handles WHERE handle = 'ada'")
+    select.consistency_level = ConsistencyLevel.LOCAL_SERIAL
+    assert session.execute(select).one().owner == 3
+
+
 def run_scenario(cluster: Any) -> None:
     session = cluster.connect()
     hosts = {host.rack: host for host in cluster.metadata.all_hosts()}
@@ -75,6 +91,7 @@ def run_scenario(cluster: Any) -> None:
     select.fetch_size = 10
     assert_paged_titles(session, select)
     check_user_type(cluster, session)
+    check_conditional_statements(session)
 
     control_first_node("kill")
     wait_until("the driver sees the node down", lambda: not hosts["rack1"].is_up)

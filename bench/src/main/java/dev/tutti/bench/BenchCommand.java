@@ -1,11 +1,10 @@
 package dev.tutti.bench;
 
-import dev.tutti.bench.command.ConditionalCommand;
-
 import dev.tutti.bench.command.BenchCommandLines;
 import dev.tutti.bench.command.BootstrapCommand;
 import dev.tutti.bench.command.BreadthCommand;
 import dev.tutti.bench.command.CheckCommand;
+import dev.tutti.bench.command.ConditionalCommand;
 import dev.tutti.bench.command.CountersCommand;
 import dev.tutti.bench.command.DeletesCommand;
 import dev.tutti.bench.command.DivergenceCommand;
@@ -34,7 +33,8 @@ import picocli.CommandLine.Command;
             TombstonesCommand.class,
             BootstrapCommand.class,
             OverloadCommand.class,
-            CountersCommand.class, ConditionalCommand.class,
+            CountersCommand.class,
+            ConditionalCommand.class,
             BreadthCommand.class,
             HostileCommand.class,
             RecordCommand.class,

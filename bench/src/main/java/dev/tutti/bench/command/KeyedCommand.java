@@ -67,7 +67,7 @@ abstract class KeyedCommand extends ReportingCommand {
                             .map(session -> workload.createSource(session, createKeySampler()))
                             .toList());
             run.runStep("read_back", () -> workload.checkFinalValues(run.getViolations()));
-workload.getResults().forEach(run::addResult);
+            workload.getResults().forEach(run::addResult);
         }
         return run.createReport();
     }

@@ -2,6 +2,8 @@ package dev.tutti.bench.keyed;
 
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.DefaultConsistencyLevel;
+import com.datastax.oss.driver.api.core.cql.PreparedStatement;
+import com.datastax.oss.driver.api.core.cql.Row;
 import dev.tutti.bench.check.Violations;
 import dev.tutti.bench.client.DriverErrors;
 import dev.tutti.bench.client.SessionPool;
@@ -15,9 +17,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
-
-import com.datastax.oss.driver.api.core.cql.Row;
-import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 
 /**
  * Raises the versions of rows by compare-and-set, as an application with optimistic locking does. An update expects the
@@ -47,7 +46,9 @@ public final class ConditionalWorkload implements KeyedWorkload {
         PreparedStatement select = prepareSelect(session);
         // The second condition always holds. It makes a failed update return that column too.
         PreparedStatement update = SessionPool.prepare(
-                session, "UPDATE " + pool.qualifyTable(TABLE) + " SET version = ?, writer = ? WHERE id = ? IF version = ? AND writer != 0");
+                session,
+                "UPDATE " + pool.qualifyTable(TABLE)
+                        + " SET version = ?, writer = ? WHERE id = ? IF version = ? AND writer != 0");
         return () -> {
             long key = firstKey + keyIndexes.getAsInt();
             VersionedRow row = rowsByKey.computeIfAbsent(key, _ -> new VersionedRow(key, violations));
@@ -58,20 +59,24 @@ public final class ConditionalWorkload implements KeyedWorkload {
     }
 
     private PreparedStatement prepareSelect(CqlSession session) {
-        return SessionPool.prepare(session, "SELECT version, writer FROM " + pool.qualifyTable(TABLE) + " WHERE id = ?");
+        return SessionPool.prepare(
+                session, "SELECT version, writer FROM " + pool.qualifyTable(TABLE) + " WHERE id = ?");
     }
 
-    private static CompletionStage<?> readRow(CqlSession session, PreparedStatement select, long key, VersionedRow row) {
+    private static CompletionStage<?> readRow(
+            CqlSession session, PreparedStatement select, long key, VersionedRow row) {
         long minVersion = row.getKnownVersion();
         return session.executeAsync(select.bind(key).setConsistencyLevel(DefaultConsistencyLevel.SERIAL))
                 .thenAccept(result -> recordState(row, result.one(), minVersion));
     }
 
-    private static CompletionStage<?> updateRow(CqlSession session, PreparedStatement update, long key, VersionedRow row) {
+    private static CompletionStage<?> updateRow(
+            CqlSession session, PreparedStatement update, long key, VersionedRow row) {
         long expectedVersion = row.beginUpdate();
         long writer = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
-        return session.executeAsync(update.bind(expectedVersion + 1, writer, key, expectedVersion == 0 ? null : expectedVersion)
-                        .setConsistencyLevel(DefaultConsistencyLevel.QUORUM))
+        return session.executeAsync(
+                        update.bind(expectedVersion + 1, writer, key, expectedVersion == 0 ? null : expectedVersion)
+                                .setConsistencyLevel(DefaultConsistencyLevel.QUORUM))
                 .whenComplete((result, failure) -> {
                     if (failure == null && result.wasApplied()) {
                         row.recordApplied(expectedVersion, writer);
@@ -105,6 +110,10 @@ public final class ConditionalWorkload implements KeyedWorkload {
 
     @Override
     public Map<String, Double> getResults() {
-        return Map.of("applied_updates", rowsByKey.values().stream().mapToDouble(VersionedRow::getAppliedCount).sum());
+        return Map.of(
+                "applied_updates",
+                rowsByKey.values().stream()
+                        .mapToDouble(VersionedRow::getAppliedCount)
+                        .sum());
     }
 }

@@ -1,10 +1,9 @@
 package dev.tutti.bench.keyed;
 
-import java.util.Map;
-
 import com.datastax.oss.driver.api.core.CqlSession;
 import dev.tutti.bench.check.Violations;
 import dev.tutti.bench.load.OperationSource;
+import java.util.Map;
 import java.util.function.IntSupplier;
 
 /** One kind of update on numbered keys, whose final values follow from the outcomes that its clients saw. */
@@ -15,6 +14,8 @@ public interface KeyedWorkload {
     /** Reads every updated key, and reports the wrong values. All other requests must have completed. */
     void checkFinalValues(Violations violations);
 
-/** Returns further figures for the report, by name. */
-default Map<String, Double> getResults() { return Map.of(); }
+    /** Returns further figures for the report, by name. */
+    default Map<String, Double> getResults() {
+        return Map.of();
+    }
 }

@@ -48,9 +48,13 @@ final class VersionedRow {
     /** @param minVersion the least version that is correct, by what was known when the request was sent */
     synchronized void recordState(long version, long writer, long minVersion) {
         if (version < minVersion) {
-            report(ViolationKind.STALE_READ, "an answer shows version=" + version + " instead of at least " + minVersion);
+            report(
+                    ViolationKind.STALE_READ,
+                    "an answer shows version=" + version + " instead of at least " + minVersion);
         } else if (version > highestSentVersion) {
-            report(ViolationKind.INVALID_RESULT, "an answer shows version=" + version + ", which no update has written");
+            report(
+                    ViolationKind.INVALID_RESULT,
+                    "an answer shows version=" + version + ", which no update has written");
         } else if (version == knownVersion && writer != knownWriter) {
             report(ViolationKind.LOST_WRITE, "two updates have written one version");
         } else if (version > knownVersion) {
@@ -62,7 +66,9 @@ final class VersionedRow {
     /** Call it after the last read. */
     synchronized void checkUpdateCount() {
         if (knownVersion > appliedCount + unknownCount) {
-            report(ViolationKind.REFUSED_WRITE_VISIBLE, "appliedCount=" + appliedCount + " and unknownCount=" + unknownCount);
+            report(
+                    ViolationKind.REFUSED_WRITE_VISIBLE,
+                    "appliedCount=" + appliedCount + " and unknownCount=" + unknownCount);
         }
     }
 

@@ -1,9 +1,10 @@
 package dev.tutti.bench.keyed;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tutti.bench.check.ViolationKind;
 import dev.tutti.bench.check.Violations;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class VersionedRowTest {
     private final Violations violations = new Violations();

@@ -1,7 +1,7 @@
 package dev.tutti.simulator.transaction;
 
-import static dev.tutti.simulator.transaction.RegisterHistory.ANY_HOLDER;
-import static dev.tutti.simulator.transaction.RegisterHistory.NO_HOLDER;
+import static dev.tutti.testkit.history.RegisterHistory.ANY_HOLDER;
+import static dev.tutti.testkit.history.RegisterHistory.NO_HOLDER;
 
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.InternalTable;
@@ -18,6 +18,7 @@ import dev.tutti.simulator.statement.FrontEnds;
 import dev.tutti.storage.PartitionScanner;
 import dev.tutti.storage.ScanRequest;
 import dev.tutti.storage.StorageException;
+import dev.tutti.testkit.history.RegisterHistory;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

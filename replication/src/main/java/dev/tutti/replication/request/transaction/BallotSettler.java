@@ -42,7 +42,7 @@ final class BallotSettler {
     private final long timeoutNanos;
     private int inFlightCount;
     private boolean hasBacklog;
-private boolean isScanning;
+    private boolean isScanning;
     private long scannedEpoch = -1;
     private long nextScanNanos;
 
@@ -67,9 +67,9 @@ private boolean isScanning;
 
     private void settleOpenBallots() {
         int maxCount = MAX_IN_FLIGHT_COUNT - inFlightCount;
-Map<PartitionKey, Long> ballots = acceptor.listOpenBallots(shard.getMonotonicNanos() - timeoutNanos, maxCount);
-hasBacklog = ballots.size() == maxCount;
-ballots.forEach(this::settle);
+        Map<PartitionKey, Long> ballots = acceptor.listOpenBallots(shard.getMonotonicNanos() - timeoutNanos, maxCount);
+        hasBacklog = ballots.size() == maxCount;
+        ballots.forEach(this::settle);
     }
 
     /** The request joins the partition's queue, so it preempts no round. */

@@ -46,8 +46,8 @@ final class PartitionAcceptor {
         Queue<ActiveVote> waitingVotes;
 
         long openBallot;
-/** A marker can overtake the votes that wait here. */
-long committedBallot;
+        /** A marker can overtake the votes that wait here. */
+        long committedBallot;
 
         long lastVoteNanos;
 
@@ -99,7 +99,10 @@ long committedBallot;
     /** Forgets the ballots of a partition up to committedBallot. */
     void closeBallots(PartitionKey key, long committedBallot) {
         Slot slot = slots.get(key);
-        if (slot != null) { slot.committedBallot = Math.max(slot.committedBallot, committedBallot); removeIfIdle(key, slot); }
+        if (slot != null) {
+            slot.committedBallot = Math.max(slot.committedBallot, committedBallot);
+            removeIfIdle(key, slot);
+        }
     }
 
     private Slot getSlot(PartitionKey key) {

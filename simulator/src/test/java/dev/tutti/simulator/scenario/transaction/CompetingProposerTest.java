@@ -1,12 +1,5 @@
 package dev.tutti.simulator.scenario.transaction;
 
-import dev.tutti.cql.protocol.ErrorCode;
-import dev.tutti.simulator.cluster.SimulatedNode;
-import java.time.Duration;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import static dev.tutti.simulator.scenario.transaction.PaxosScenario.ROW;
 import static dev.tutti.simulator.scenario.transaction.PaxosScenario.TABLE;
 import static dev.tutti.simulator.scenario.transaction.PaxosScenario.TIMEOUT;
@@ -14,7 +7,14 @@ import static dev.tutti.simulator.scenario.transaction.PaxosScenario.involves;
 import static dev.tutti.simulator.scenario.transaction.PaxosScenario.isFrom;
 import static dev.tutti.simulator.scenario.transaction.PaxosScenario.isOfKind;
 import static dev.tutti.simulator.scenario.transaction.PaxosScenario.isTo;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.cql.protocol.ErrorCode;
+import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.scenario.transaction.PaxosScenario.Kind;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 
 /** Each node proposes by itself, and a quorum is chosen so that it has the least information. */
 class CompetingProposerTest {
@@ -109,7 +109,9 @@ class CompetingProposerTest {
         var _ = paxos.startClaim(second, "b", 2);
         // The third node recovers the first claim, and no other node gets its marker.
         var prepareCount = new AtomicInteger();
-        paxos.hold(involves(second).or(isOfKind(Kind.MARK)).or(isOfKind(Kind.PREPARE).and(_ -> prepareCount.incrementAndGet() > 1)));
+        paxos.hold(involves(second)
+                .or(isOfKind(Kind.MARK))
+                .or(isOfKind(Kind.PREPARE).and(_ -> prepareCount.incrementAndGet() > 1)));
         var _ = paxos.startClaim(third, "b", 3);
 
         paxos.hold(involves(third));
@@ -123,7 +125,8 @@ class CompetingProposerTest {
         paxos.hold(isOfKind(Kind.ACCEPT));
         var _ = paxos.startClaim(first, "a", 1);
         paxos.hold(involves(first));
-        assertThat(paxos.read(third)).isEmpty(); paxos.runUntilIdle();
+        assertThat(paxos.read(third)).isEmpty();
+        paxos.runUntilIdle();
 
         paxos.hold(involves(second));
 
@@ -165,7 +168,9 @@ class CompetingProposerTest {
         first.getMachine().getClock().setOffsetMicros(150_000);
         second.getMachine().getClock().setOffsetMicros(-150_000);
         paxos.simulation.runFor(Duration.ofSeconds(2));
-        assertThat(paxos.isApplied(paxos.start(first, "UPDATE " + TABLE + " USING TTL 2 SET a = 1" + ROW + " IF a = null"))).isTrue();
+        assertThat(paxos.isApplied(
+                        paxos.start(first, "UPDATE " + TABLE + " USING TTL 2 SET a = 1" + ROW + " IF a = null")))
+                .isTrue();
 
         while (!paxos.read(first).isEmpty()) {
             paxos.runUntilIdle();

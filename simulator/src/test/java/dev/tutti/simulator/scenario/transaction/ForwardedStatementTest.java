@@ -1,5 +1,10 @@
 package dev.tutti.simulator.scenario.transaction;
 
+import static dev.tutti.simulator.scenario.transaction.PaxosScenario.ROW;
+import static dev.tutti.simulator.scenario.transaction.PaxosScenario.TABLE;
+import static dev.tutti.simulator.scenario.transaction.PaxosScenario.isOfKind;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tutti.cluster.ClusterSettings;
 import dev.tutti.core.data.Atoms;
 import dev.tutti.core.data.Mutation;
@@ -14,6 +19,7 @@ import dev.tutti.replication.request.TransactionStatistics;
 import dev.tutti.simulator.Layouts;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.scenario.Scenario;
+import dev.tutti.simulator.scenario.transaction.PaxosScenario.Kind;
 import dev.tutti.simulator.statement.CqlClient;
 import dev.tutti.simulator.statement.CqlResponse;
 import java.time.Duration;
@@ -22,16 +28,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import static dev.tutti.simulator.scenario.transaction.PaxosScenario.ROW;
-import static dev.tutti.simulator.scenario.transaction.PaxosScenario.TABLE;
-import static dev.tutti.simulator.scenario.transaction.PaxosScenario.TIMEOUT;
-import static dev.tutti.simulator.scenario.transaction.PaxosScenario.involves;
-import static dev.tutti.simulator.scenario.transaction.PaxosScenario.isFrom;
-import static dev.tutti.simulator.scenario.transaction.PaxosScenario.isOfKind;
-import static dev.tutti.simulator.scenario.transaction.PaxosScenario.isTo;
-import dev.tutti.simulator.scenario.transaction.PaxosScenario.Kind;
 
 class ForwardedStatementTest {
     private static final String APPEND = "UPDATE " + TABLE + " SET l = l + [7]" + ROW + " IF a = null";
@@ -95,24 +91,37 @@ class ForwardedStatementTest {
         CqlClient client = paxos.connect(second);
         paxos.simulation.await(client.getLogin());
         long timestamp = paxos.scenario.getTimestamp();
-        List<Integer> values = IntStream.range(0, 32).map(index -> 100 - index).boxed().toList();
+        List<Integer> values =
+                IntStream.range(0, 32).map(index -> 100 - index).boxed().toList();
         List<CompletableFuture<CqlResponse>> responses = values.stream()
-                .map(value -> client.execute(ConsistencyLevel.QUORUM, "UPDATE " + TABLE + " SET a = " + value + ", l = l + [" + value + "]" + ROW + " IF b = null", timestamp))
+                .map(value -> client.execute(
+                        ConsistencyLevel.QUORUM,
+                        "UPDATE " + TABLE + " SET a = " + value + ", l = l + [" + value + "]" + ROW + " IF b = null",
+                        timestamp))
                 .toList();
 
         assertThat(responses).allMatch(paxos::isApplied);
         List<Integer> row = paxos.read(third);
-        assertThat(row.subList(1, row.size())).containsExactlyInAnyOrderElementsOf(values).endsWith(row.getFirst());
-        TransactionStatistics statistics = paxos.simulation.await(first.call(DataNode::getStatus)).getFirst().transactions();
+        assertThat(row.subList(1, row.size()))
+                .containsExactlyInAnyOrderElementsOf(values)
+                .endsWith(row.getFirst());
+        TransactionStatistics statistics = paxos.simulation
+                .await(first.call(DataNode::getStatus))
+                .getFirst()
+                .transactions();
         assertThat(statistics.appliedCount()).isEqualTo(values.size());
         assertThat(statistics.roundCount()).isLessThan(10);
     }
 
     @Test
     void writesAboveACellWithAFutureTimestamp() {
-        var _ = paxos.getValues(paxos.start(second, "UPDATE " + TABLE + " USING TIMESTAMP " + (paxos.scenario.getTimestamp() + 1_900_000) + " SET a = 1" + ROW));
+        var _ = paxos.getValues(paxos.start(
+                second,
+                "UPDATE " + TABLE + " USING TIMESTAMP " + (paxos.scenario.getTimestamp() + 1_900_000) + " SET a = 1"
+                        + ROW));
 
-        assertThat(paxos.isApplied(paxos.start(second, "UPDATE " + TABLE + " SET a = 2" + ROW + " IF a = 1"))).isTrue();
+        assertThat(paxos.isApplied(paxos.start(second, "UPDATE " + TABLE + " SET a = 2" + ROW + " IF a = 1")))
+                .isTrue();
 
         assertThat(paxos.read(third)).containsExactly(2);
     }
@@ -125,7 +134,11 @@ class ForwardedStatementTest {
         paxos.scenario.converge();
         assertThat(paxos.read(third)).isEmpty();
 
-        var insert = paxos.connect(second).execute(ConsistencyLevel.QUORUM, "INSERT INTO " + TABLE + " (k, c, a) VALUES (1, 1, 5) IF NOT EXISTS", earlierTimestamp);
+        var insert = paxos.connect(second)
+                .execute(
+                        ConsistencyLevel.QUORUM,
+                        "INSERT INTO " + TABLE + " (k, c, a) VALUES (1, 1, 5) IF NOT EXISTS",
+                        earlierTimestamp);
 
         assertThat(paxos.isApplied(insert)).isTrue();
         assertThat(paxos.read(third)).containsExactly(5);
@@ -133,9 +146,15 @@ class ForwardedStatementTest {
 
     @Test
     void deletesAboveTheRowsThatABatchDoesNotTest() {
-        var _ = paxos.getValues(paxos.start(second, "UPDATE " + TABLE + " USING TIMESTAMP " + (paxos.scenario.getTimestamp() + 1_900_000) + " SET a = 1" + ROW));
+        var _ = paxos.getValues(paxos.start(
+                second,
+                "UPDATE " + TABLE + " USING TIMESTAMP " + (paxos.scenario.getTimestamp() + 1_900_000) + " SET a = 1"
+                        + ROW));
 
-        var batch = paxos.start(second, "BEGIN BATCH INSERT INTO " + TABLE + " (k, c) VALUES (1, 9) IF NOT EXISTS; DELETE FROM " + TABLE + " WHERE k = 1 AND c < 9; APPLY BATCH");
+        var batch = paxos.start(
+                second,
+                "BEGIN BATCH INSERT INTO " + TABLE + " (k, c) VALUES (1, 9) IF NOT EXISTS; DELETE FROM " + TABLE
+                        + " WHERE k = 1 AND c < 9; APPLY BATCH");
 
         assertThat(paxos.isApplied(batch)).isTrue();
         assertThat(paxos.read(third)).isEmpty();
@@ -145,7 +164,8 @@ class ForwardedStatementTest {
     void refusesAnUpdateUnderATimestampThatIsBeyondTheLimit() {
         var rows = new RowListWriter();
         rows.beginRow(RowKeys.getPartitionTombstoneKey());
-        rows.writeTombstone(Atoms.ROW_TOMBSTONE_COLUMN, null, paxos.scenario.getTimestamp() + TimeUnit.HOURS.toMicros(1));
+        rows.writeTombstone(
+                Atoms.ROW_TOMBSTONE_COLUMN, null, paxos.scenario.getTimestamp() + TimeUnit.HOURS.toMicros(1));
         rows.endRow();
         var key = PartitionKey.of(paxos.scenario.cluster.getTable("claims").id(), Values.ofInt(1));
         paxos.scenario.writeMutation(first, new Mutation(key, rows.output().toByteArray()), ConsistencyLevel.ALL);
@@ -162,7 +182,11 @@ class ForwardedStatementTest {
         CqlClient client = upgrading.connectClient(0);
         upgrading.executeStatement(client, "CREATE TABLE " + TABLE + " (k int PRIMARY KEY)");
         String insert = "INSERT INTO " + TABLE + " (k) VALUES (1) IF NOT EXISTS";
-        assertThat(upgrading.simulation.await(client.execute(ConsistencyLevel.QUORUM, insert)).message()).contains("finish the upgrade");
+        assertThat(upgrading
+                        .simulation
+                        .await(client.execute(ConsistencyLevel.QUORUM, insert))
+                        .message())
+                .contains("finish the upgrade");
 
         upgrading.cluster.setMaxProtocolVersion(ClusterSettings.DEFAULT.maxProtocolVersion());
         for (SimulatedNode node : upgrading.cluster.getNodes()) {
@@ -170,6 +194,7 @@ class ForwardedStatementTest {
             upgrading.converge();
         }
 
-        assertThat(upgrading.executeStatement(upgrading.connectClient(0), insert)).containsExactly(1);
+        assertThat(upgrading.executeStatement(upgrading.connectClient(0), insert))
+                .containsExactly(1);
     }
 }

@@ -1,22 +1,21 @@
 package dev.tutti.simulator.scenario.transaction;
 
-import dev.tutti.cluster.metadata.InternalTable;
-import dev.tutti.replication.DataNode;
-import dev.tutti.simulator.cluster.SimulatedNode;
-import dev.tutti.simulator.transaction.TransactionWorkload;
-import java.time.Duration;
-import java.util.Optional;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import static dev.tutti.simulator.scenario.transaction.PaxosScenario.ROW;
 import static dev.tutti.simulator.scenario.transaction.PaxosScenario.TABLE;
 import static dev.tutti.simulator.scenario.transaction.PaxosScenario.TIMEOUT;
 import static dev.tutti.simulator.scenario.transaction.PaxosScenario.involves;
-import static dev.tutti.simulator.scenario.transaction.PaxosScenario.isFrom;
 import static dev.tutti.simulator.scenario.transaction.PaxosScenario.isOfKind;
 import static dev.tutti.simulator.scenario.transaction.PaxosScenario.isTo;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.cluster.metadata.InternalTable;
+import dev.tutti.replication.DataNode;
+import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.scenario.transaction.PaxosScenario.Kind;
+import dev.tutti.simulator.transaction.TransactionWorkload;
+import java.time.Duration;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
 
 /** What becomes of ballots whose proposer has stopped, and of finished ones. */
 class OpenBallotTest {
@@ -79,17 +78,22 @@ class OpenBallotTest {
         paxos.hold(isTo(paxos.third).and(isOfKind(Kind.ACCEPT)));
         assertThat(paxos.isApplied(paxos.startClaim(paxos.first, "a", 1))).isTrue();
         paxos.holdNothing();
-        assertThat(paxos.isApplied(paxos.start(paxos.second, "DELETE FROM " + TABLE + ROW + " IF EXISTS"))).isTrue();
+        assertThat(paxos.isApplied(paxos.start(paxos.second, "DELETE FROM " + TABLE + ROW + " IF EXISTS")))
+                .isTrue();
         paxos.resumeRepair();
         paxos.scenario.purge();
 
         paxos.deliver(isOfKind(Kind.ACCEPT));
         paxos.runUntilIdle();
 
-        int ballotTableId = InternalTable.BALLOTS.getTableId(paxos.scenario.cluster.getTable("claims").id());
+        int ballotTableId = InternalTable.BALLOTS.getTableId(
+                paxos.scenario.cluster.getTable("claims").id());
         paxos.scenario.cluster.waitUntilNone(() -> {
             paxos.scenario.compact(paxos.third);
-            return paxos.simulation.await(paxos.third.call(DataNode::estimateTableSizes)).getFirst().containsKey(ballotTableId)
+            return paxos.simulation
+                            .await(paxos.third.call(DataNode::estimateTableSizes))
+                            .getFirst()
+                            .containsKey(ballotTableId)
                     ? Optional.of("the ballot table has files")
                     : Optional.empty();
         });

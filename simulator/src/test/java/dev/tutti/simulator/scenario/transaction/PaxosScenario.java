@@ -1,5 +1,7 @@
 package dev.tutti.simulator.scenario.transaction;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.data.Tokens;
 import dev.tutti.cql.types.Values;
@@ -14,6 +16,7 @@ import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.simulator.statement.CqlClient;
 import dev.tutti.simulator.statement.CqlResponse;
 import dev.tutti.simulator.statement.FrontEnds;
+import dev.tutti.testkit.simulation.SimulatedNetwork.Message;
 import dev.tutti.testkit.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,9 +24,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import dev.tutti.testkit.simulation.SimulatedNetwork.Message;
 
 /**
  * Three replicas of one row, with control over each vote and commit. The request timeout is long, so that nothing
@@ -65,17 +65,33 @@ final class PaxosScenario {
         ClusterLayout base = Layouts.createFixedLayout(3, 3, graceSeconds);
         NodeSettings settings = base.settings();
         RequestSettings limits = settings.request();
-        var request = new RequestSettings(TIMEOUT, limits.minHedgeDelay(), limits.maxInFlightCount(), limits.maxInFlightBytes(), 0);
-        scenario = new Scenario(1, new ClusterLayout(3, 3, 1, 3, graceSeconds, base.maxDiskLatency(),
-                new NodeSettings(settings.cluster(), settings.storageByRangeCount(), settings.convergence(), request)));
+        var request = new RequestSettings(
+                TIMEOUT, limits.minHedgeDelay(), limits.maxInFlightCount(), limits.maxInFlightBytes(), 0);
+        scenario = new Scenario(
+                1,
+                new ClusterLayout(
+                        3,
+                        3,
+                        1,
+                        3,
+                        graceSeconds,
+                        base.maxDiskLatency(),
+                        new NodeSettings(
+                                settings.cluster(), settings.storageByRangeCount(), settings.convergence(), request)));
         simulation = scenario.simulation;
         frontEnds = new FrontEnds(scenario.cluster);
-        List<SimulatedNode> nodes = scenario.cluster.getNodes().stream().sorted(Comparator.comparingInt(SimulatedNode::getNodeId)).toList();
+        List<SimulatedNode> nodes = scenario.cluster.getNodes().stream()
+                .sorted(Comparator.comparingInt(SimulatedNode::getNodeId))
+                .toList();
         int firstIndex = Math.floorMod(Tokens.computeToken(Values.ofInt(1)), 3);
         first = nodes.get(firstIndex);
         second = nodes.get((firstIndex + 1) % 3);
         third = nodes.get((firstIndex + 2) % 3);
-        scenario.executeStatement(connect(first), "CREATE TABLE " + TABLE + " (k int, c int, a int, b int, l list<int>, PRIMARY KEY (k, c)) WITH gc_grace_seconds = " + graceSeconds);
+        scenario.executeStatement(
+                connect(first),
+                "CREATE TABLE " + TABLE
+                        + " (k int, c int, a int, b int, l list<int>, PRIMARY KEY (k, c)) WITH gc_grace_seconds = "
+                        + graceSeconds);
         simulation.getNetwork().setDropFilter(message -> {
             String method = message.getRpcMethod();
             return (!allowsForwarding && method.equals("forward.open"))

@@ -1,4 +1,4 @@
-package dev.tutti.simulator.transaction;
+package dev.tutti.testkit.history;
 
 import static java.util.Objects.requireNonNull;
 
