@@ -203,7 +203,7 @@ final class CounterRound implements RequestCallback<WriteAcknowledgement>, Repli
         void finish() {
             Route route = prepareStep();
             if (route != null) {
-                writerId = writer.getWriterId(route);
+                writerId = writer.getWriterId(key.tableId(), route);
                 foldTimestamp = chooseFoldTimestamp(route);
                 new LocalRowsRead().start();
             }
@@ -294,7 +294,7 @@ final class CounterRound implements RequestCallback<WriteAcknowledgement>, Repli
             return;
         }
         RequestTime time = shard.cluster().getTimeService().readRequestTime();
-        if (time == null || writer.getWriterId(route) != writerId) {
+        if (time == null || writer.getWriterId(key.tableId(), route) != writerId) {
             onFailure(time == null ? RequestFailure.NotCoordinating.UNTRUSTED_CLOCK : UNREADY);
             return;
         }

@@ -143,8 +143,9 @@ public final class CounterWriter implements ForwardedHandler {
      * Returns the id under which this shard writes to a range. Its storage has the last version of every cell with that
      * id, because the id changes with each event that can lose one: a start, a failed write, a rebuild and a move.
      */
-    long getWriterId(Route route) {
-        long id = Bytes.combineHashes(writerSeed, shard.convergence().getIncarnation());
+    long getWriterId(int tableId, Route route) {
+        // A restore copies this shard's cells to another table, where their versions arrive in any order.
+        long id = Bytes.combineHashes(writerSeed + tableId, shard.convergence().getIncarnation());
         return Bytes.combineHashes(id, route.fence.version()) | 1;
     }
 

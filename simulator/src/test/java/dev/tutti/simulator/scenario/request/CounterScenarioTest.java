@@ -1,0 +1,238 @@
+package dev.tutti.simulator.scenario.request;
+
+import static dev.tutti.replication.request.ConsistencyLevel.ALL;
+import static dev.tutti.replication.request.ConsistencyLevel.ONE;
+import static dev.tutti.replication.request.ConsistencyLevel.QUORUM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.cluster.metadata.CounterPolicy;
+import dev.tutti.core.runtime.MessageType;
+import dev.tutti.replication.DataNode;
+import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.replication.request.counter.CounterStatistics;
+import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.simulator.scenario.Scenario;
+import dev.tutti.simulator.statement.CqlResponse;
+import dev.tutti.simulator.statement.FrontEnds;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each rule that keeps a counter exact; see docs/internals/counters.md. */
+class CounterScenarioTest {
+    private static final String ROW = " WHERE k = 1 AND c = 1";
+    private static final long CLOCK_LEAD_MICROS = 150_000;
+
+    private final Scenario scenario = new Scenario(1, 3, 3);
+    private final FrontEnds frontEnds = new FrontEnds(scenario.cluster);
+    private final SimulatedNode first = scenario.getNode(0);
+    private final SimulatedNode second = scenario.getNode(1);
+    private final SimulatedNode third = scenario.getNode(2);
+
+    /** The nodes that get no reads and writes from others. Repair is paused while there is one. */
+    private List<SimulatedNode> bypassedNodes = List.of();
+
+    private int sentWriteCount;
+
+    @BeforeEach
+    void createTable() {
+        execute(first, ALL, "CREATE TABLE music.plays (k int, c int, n counter, PRIMARY KEY (k, c))");
+        scenario.converge();
+        scenario.simulation.getNetwork().setDropFilter(message -> {
+            sentWriteCount += message.type() == MessageType.WRITE_REQUEST ? 1 : 0;
+            return switch (message.type()) {
+                case WRITE_REQUEST, READ_REQUEST ->
+                    bypassedNodes.stream()
+                            .anyMatch(node ->
+                                    node.getAddress().equals(message.target().address()));
+                default -> !bypassedNodes.isEmpty() && message.getRpcMethod().matches("(round|hints).*");
+            };
+        });
+    }
+
+    @Test
+    void combinesIncrementsThatWaitForTheirPartition() {
+        List<CompletableFuture<CqlResponse>> responses = IntStream.range(0, 30)
+                .mapToObj(_ -> send(first, QUORUM, formatIncrement(1)))
+                .toList();
+
+        responses.forEach(response ->
+                assertThat(scenario.simulation.await(response).message()).isEmpty());
+        assertThat(readConverged()).containsExactly(30);
+        assertThat(sumStatistics(CounterStatistics::writeCount)).isLessThan(10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ONE", "QUORUM"})
+    void keepsIncrementOfWriterThatMissedDelete(ConsistencyLevel consistency) {
+        increment(first, ALL, 1);
+        bypassedNodes = List.of(first);
+        execute(second, consistency, "DELETE FROM music.plays" + ROW);
+
+        increment(first, consistency, 2);
+
+        assertThat(readConverged()).containsExactly(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "n FROM music.plays" + ROW,
+                "FROM music.plays" + ROW,
+                "FROM music.plays WHERE k = 1 AND c > 0",
+                "FROM music.plays WHERE k = 1"
+            })
+    void ordersDeletesAndIncrementsWhateverTheirClocks(String deleted) {
+        second.getMachine().getClock().setOffsetMicros(CLOCK_LEAD_MICROS);
+        scenario.simulation.runFor(Duration.ofSeconds(2));
+
+        increment(second, QUORUM, 1);
+        execute(first, QUORUM, "DELETE " + deleted);
+        assertThat(execute(third, QUORUM, "SELECT n FROM music.plays" + ROW)).isEmpty();
+        execute(second, QUORUM, "DELETE " + deleted);
+        increment(first, QUORUM, 2);
+
+        assertThat(readConverged()).containsExactly(2);
+    }
+
+    @Test
+    void overwritesNoVersionThatRestartedWriterHasLost() {
+        increment(first, ALL, 1);
+        bypassedNodes = List.of(third);
+        int writeCount = sentWriteCount;
+        var _ = send(first, QUORUM, formatIncrement(2));
+        scenario.simulation.runUntil(() -> sentWriteCount > writeCount);
+        // The network has the write to the second node, and the first has not logged it.
+        first.getMachine().killProcess();
+        scenario.simulation.runFor(Duration.ofMillis(50));
+        assertThat(execute(second, ONE, "SELECT n FROM music.plays" + ROW)).containsExactly(3);
+        second.getMachine().killProcess();
+        bypassedNodes = List.of();
+        first.start();
+        scenario.simulation.runUntil(first::isServing);
+        scenario.simulation.runFor(Duration.ofSeconds(1));
+
+        increment(first, QUORUM, 4);
+
+        second.start();
+        assertThat(readConverged()).containsExactly(7);
+    }
+
+    @Test
+    void passesIncrementToAnotherWriterIfLocalReplicaRefusesIt() {
+        increment(first, ALL, 1);
+        first.getMachine().getDisk().setCapacityBytes(0);
+        scenario.simulation.runFor(Duration.ofSeconds(2));
+
+        increment(first, QUORUM, 2);
+        increment(first, QUORUM, 4);
+
+        first.getMachine().getDisk().clearFaults();
+        assertThat(readConverged()).containsExactly(7);
+    }
+
+    @Test
+    void foldsOldCellsOfAllWriters() {
+        scenario.cluster.getNodes().forEach(node -> increment(node, ALL, 1));
+        passWriteWindow();
+
+        increment(first, ALL, 4);
+
+        assertThat(sumStatistics(CounterStatistics::foldedCellCount)).isEqualTo(3);
+        assertThat(readConverged()).containsExactly(7);
+    }
+
+    @Test
+    void foldsNothingWhileReplicaHasUnrepairedIncrement() {
+        increment(first, ALL, 1);
+        increment(second, ALL, 2);
+        scenario.converge();
+        bypassedNodes = List.of(first, second);
+        increment(third, ONE, 4);
+        bypassedNodes = List.of(third);
+        scenario.simulation.runFor(getWriteWindow().multipliedBy(2));
+
+        increment(first, QUORUM, 8);
+
+        assertThat(readConverged()).containsExactly(15);
+    }
+
+    @Test
+    void addsToNoCellThatAnotherWriterMayHaveFolded() {
+        increment(first, ALL, 1);
+        // A writer folds only some time after it has first used a version of the table.
+        execute(first, ALL, "ALTER TABLE music.plays WITH comment = 'changed'");
+        increment(second, ALL, 2);
+        passWriteWindow();
+        bypassedNodes = List.of(first, third);
+        increment(second, ONE, 4);
+        assertThat(sumStatistics(CounterStatistics::foldedCellCount)).isEqualTo(2);
+        bypassedNodes = List.of(second);
+
+        increment(first, QUORUM, 8);
+
+        assertThat(readConverged()).containsExactly(15);
+    }
+
+    @Test
+    void appendsOnceWhenDriverRepeatsRequestOnAnotherNode() {
+        execute(first, ALL, "CREATE TABLE music.queues (k int PRIMARY KEY, tracks list<int>)");
+        long timestamp = scenario.getTimestamp();
+
+        for (SimulatedNode node : scenario.cluster.getNodes()) {
+            scenario.simulation.await(frontEnds
+                    .connect(node, 0, FrontEnds.ADMINISTRATOR)
+                    .execute(QUORUM, "UPDATE music.queues SET tracks = tracks + [1, 1] WHERE k = 1", timestamp));
+        }
+
+        assertThat(execute(first, ALL, "SELECT tracks FROM music.queues WHERE k = 1"))
+                .containsExactly(1, 1);
+    }
+
+    private Duration getWriteWindow() {
+        return Duration.ofNanos(
+                1_000 * CounterPolicy.of(first.getMetadata().getIdentity()).writeWindowMicros());
+    }
+
+    private void passWriteWindow() {
+        scenario.simulation.runFor(getWriteWindow());
+        scenario.converge();
+    }
+
+    private long sumStatistics(ToLongFunction<CounterStatistics> value) {
+        return scenario.cluster.getNodes().stream()
+                .flatMap(node -> scenario.simulation.await(node.call(DataNode::getStatus)).stream())
+                .mapToLong(status -> value.applyAsLong(status.counters()))
+                .sum();
+    }
+
+    private List<Integer> readConverged() {
+        bypassedNodes = List.of();
+        scenario.converge();
+        return execute(first, QUORUM, "SELECT n FROM music.plays" + ROW);
+    }
+
+    private static String formatIncrement(int delta) {
+        return "UPDATE music.plays SET n = n + " + delta + ROW;
+    }
+
+    private void increment(SimulatedNode node, ConsistencyLevel consistency, int delta) {
+        execute(node, consistency, formatIncrement(delta));
+    }
+
+    private List<Integer> execute(SimulatedNode node, ConsistencyLevel consistency, String text) {
+        CqlResponse response = scenario.simulation.await(send(node, consistency, text));
+        assertThat(response.message()).as(text).isEmpty();
+        return response.values();
+    }
+
+    private CompletableFuture<CqlResponse> send(SimulatedNode node, ConsistencyLevel consistency, String text) {
+        return frontEnds.connect(node, 0, FrontEnds.ADMINISTRATOR).execute(consistency, text);
+    }
+}
