@@ -36,6 +36,17 @@ Both limits must hold by the same time. Taking the lead from one and the lag fro
 
 On six real nodes, steps of -1, +2, -2 and +5 s in turn caused no error, in reads at ONE and writes at QUORUM through every node.
 
+Three nodes and the Python driver's timestamps were stepped by +45 s together, and later back. No answer was wrong in 2,050 rounds of four checks.
+In the first step, plain writes were refused for 0.3 s, until the step was known to be shared. A value with a TTL of an hour was always read.
+Writes with a TTL, and reads of a value that expired between the two times, were refused for 20.6 s.
+
+Those runs showed two gaps that the first scenarios had missed:
+
+| Gap | Cause | Fix |
+|---|---|---|
+| After the step back, writes got `WriteFailure` for 0.7 s | A step to the cluster clock's time ended the hold at the next tick. A node that had not yet learnt that the step was shared refuted the others | That hold lasts three ticks |
+| After a second step of -1 s, one node refused everything for 1.1 s | The step equals the allowed offset. One sample confirmed the new time, which replaced the old one, and the next sample did not. This cause is inferred: the scenario for it passed before the fix too | The old time is kept while it is clearly closer to the peers' median |
+
 ## Tests
 
 `ClockStepTest` sends requests every 10 ms through the hold and its end, and allows no error. The random runs step all clocks for up to 8 s.

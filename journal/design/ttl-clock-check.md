@@ -23,6 +23,26 @@ A replica applies the test that it applies to a clock report, so no clock passes
 A replica cannot tell a delayed request from a paused coordinator, and one with an uncertain clock can confirm nothing.
 Both refuse, and the coordinator sends the write again without the limit once a peer has confirmed its time. A refusal thus never costs the quorum.
 
+## Measured
+
+Three nodes with one shard each shared two CPUs of a busy machine, on tmpfs, with a C client and only writes at QUORUM. Builds with and without this
+change alternated three times, for 4 s each. The figures are in the order of the runs.
+
+| Case | Before | After |
+|---|---|---|
+| TTL, 16 in flight: writes/s | 4,880, 9,821, 6,984 | 6,302, 9,801, 8,386 |
+| The same: p99 in ms | 12.5, 3.8, 5.5 | 9.8, 3.8, 4.9 |
+| TTL, 3,000/s: median in ms | 4.87, 0.77, 1.30 | 3.20, 0.87, 1.06 |
+| One node down, TTL, 16 in flight: writes/s | 9,994, 6,662, 9,120 | 10,640, 9,218, 11,976 |
+| The same: p99 in ms | 3.4, 5.5, 4.0 | 3.1, 3.8, 2.8 |
+| One node down, TTL, 3,000/s: median in ms | 1.04, 1.30, 1.27 | 0.93, 1.15, 0.85 |
+| The same: p99 in ms | 4.5, 5.8, 4.2 | 4.5, 3.7, 2.6 |
+| No TTL, 3,000/s: median in ms | 0.55, 0.61, 0.71 | 0.54, 0.67, 0.65 |
+
+In the sum of the runs, that is 13% more writes with all nodes, and 24% more with one down. The noise is as large as the gain, and one of three healthy rounds gained nothing.
+A write with a TTL is still slower than one without, since the local replica's exchange costs messages. Leaving that exchange out while both remote replicas
+are up would make a quorum wait for the slower of two syncs, in place of the second of three. That variant was not built.
+
 ## Cost
 
 A write that is sent may have been stored. At the start of a partition, a QUORUM write with a TTL now gets `WriteTimeout` like any other write, where it got `IsBootstrapping`.

@@ -25,6 +25,12 @@ final class ClockMonitor {
     /** A pause between reading the two clocks looks like a jump, so a negative verdict is measured again. */
     private static final int MEASUREMENT_ATTEMPT_COUNT = 2;
 
+    /**
+     * The hold of a jump to the cluster clock's time ends after this many ticks. By then each peer has learnt that the step is
+     * shared, and so neither refutes the new time nor is refuted by it.
+     */
+    private static final int SHORT_HOLD_TICK_COUNT = 3;
+
     /** A step of exactly twice the allowed offset is measured with this much error, and is still tolerated. */
     private static final long STEP_MEASUREMENT_ERROR_MICROS = 1_000;
 
@@ -73,6 +79,9 @@ final class ClockMonitor {
     private volatile long maxServedWallMicros;
 
     private final StableReading localReading;
+
+    /** For how many ticks in a row the wall clock has matched the cluster clock. */
+    private long matchingTickCount;
 
     /** The sample that peers take of this node. */
     private volatile long announcedSample;
@@ -170,8 +179,12 @@ final class ClockMonitor {
 
     /** Returns this node's wall time minus the median of its peers', or else minus the time that it announces. */
     long computeOffsetMicros() {
+        return measureLocalClock() - computeMedianOriginMicros();
+    }
+
+    private long computeMedianOriginMicros() {
         long[] sorted = streamPeerOrigins().sorted().toArray();
-        return measureLocalClock() - (sorted.length == 0 ? announcedSample : sorted[sorted.length / 2]);
+        return sorted.length == 0 ? announcedSample : sorted[sorted.length / 2];
     }
 
     /** Returns the latest time that more than half of this node and the measured peers have reached by either clock. */
@@ -277,10 +290,21 @@ final class ClockMonitor {
             return;
         }
         maxServedWallMicros = Math.max(maxServedWallMicros, time.getMaxSharedWallMicros());
-        if (time.step().equals(ClockStep.NONE)) {
-            long elapsedMicros = toElapsedMicros(time.monotonicNanos());
-            lastConfirmation = new Confirmation(time.wallMicros() - elapsedMicros, elapsedMicros);
+        if (!time.step().equals(ClockStep.NONE)) {
+            return;
         }
+        long elapsedMicros = toElapsedMicros(time.monotonicNanos());
+        long originMicros = time.wallMicros() - elapsedMicros;
+        // A step of about the allowed offset may be confirmed by one sample and not by the next, so the old time is
+        // kept.
+        long medianMicros = computeMedianOriginMicros();
+        Confirmation previous = lastConfirmation;
+        if (previous != null
+                && Math.abs(previous.originMicros() - medianMicros) + maxOffsetMicros / 2
+                        < Math.abs(originMicros - medianMicros)) {
+            originMicros = previous.originMicros();
+        }
+        lastConfirmation = new Confirmation(originMicros, elapsedMicros);
     }
 
     private void continueDriftBound(long elapsedMicros, long timeoutMicros) {
@@ -345,8 +369,9 @@ final class ClockMonitor {
     /** Ends the hold of a jump once it has stood, or if the peers or the cluster clock confirm the new time. */
     void updateAnnouncedTime(boolean matchesClusterClock) {
         long localSample = measureLocalClock();
+        matchingTickCount = matchesClusterClock ? matchingTickCount + 1 : 0;
         if (localReading.recordAndCheck(localSample)
-                || matchesClusterClock
+                || matchingTickCount >= SHORT_HOLD_TICK_COUNT
                 || agrees(announcedSample, localSample)
                 || isTrusted()) {
             announcedSample = localSample;

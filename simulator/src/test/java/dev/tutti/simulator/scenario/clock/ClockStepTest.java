@@ -13,7 +13,10 @@ import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.simulator.statement.CqlClient;
 import dev.tutti.simulator.statement.CqlResponse;
 import dev.tutti.simulator.statement.FrontEnds;
+import dev.tutti.testkit.simulation.SimulatedNetwork;
+import dev.tutti.testkit.simulation.SimulatedNetwork.Message;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
@@ -107,6 +110,40 @@ class ClockStepTest {
                         .containsExactly(1);
             }
         });
+    }
+
+    /** A step back to the time of the cluster clock ends the hold early. */
+    @ParameterizedTest
+    @CsvSource({"3, 45000", "3, -45000", "9, 45000", "9, -45000"})
+    void servesThroughCorrectionOfStepThatWasConfirmed(int nodeCount, long stepMillis) {
+        var fixture = new Fixture(nodeCount);
+        fixture.stepClocks(nodeCount, stepMillis);
+        fixture.scenario.simulation.runFor(OBSERVATION_PERIOD);
+        fixture.stepClocks(nodeCount, 0);
+        // One node hears of its peers' steps almost two probe intervals late.
+        SimulatedNetwork network = fixture.scenario.simulation.getNetwork();
+        String lateAddress = fixture.nodes.getFirst().getAddress();
+        var delayedMessages = new ArrayList<Message>();
+        network.setDropFilter(message -> !message.isLocal()
+                && message.sender().address().equals(lateAddress)
+                && message.getRpcMethod().equals("gossip.ping")
+                && delayedMessages.add(message));
+        fixture.scenario.simulation.schedule(Duration.ofMillis(390).toNanos(), () -> {
+            network.setDropFilter(_ -> false);
+            delayedMessages.forEach(network::deliver);
+        });
+
+        fixture.runThroughHold(nodeIndex -> fixture.requireSuccess(nodeIndex, ALL, SELECT, 0));
+    }
+
+    /** A leap second equals the default max_clock_offset, so each sample confirms the new time or not by chance. */
+    @ParameterizedTest
+    @ValueSource(longs = {-400, 400})
+    void servesThroughStepOfExactlyTheAllowedOffset(long stepMillis) {
+        var fixture = new Fixture(6);
+        fixture.stepClocks(6, stepMillis);
+
+        fixture.runThroughHold(nodeIndex -> fixture.requireSuccess(nodeIndex, QUORUM, UPDATE, 0));
     }
 
     /** The scenario's max_clock_offset is 400 ms. */
