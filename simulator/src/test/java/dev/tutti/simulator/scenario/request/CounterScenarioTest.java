@@ -16,6 +16,7 @@ import dev.tutti.simulator.statement.CqlResponse;
 import dev.tutti.simulator.statement.FrontEnds;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -116,7 +117,10 @@ class CounterScenarioTest {
         bypassedNodes = List.of();
         first.start();
         scenario.simulation.runUntil(first::isServing);
-        scenario.simulation.runFor(Duration.ofSeconds(1));
+        scenario.cluster.waitUntilNone(() -> Optional.of(scenario.simulation
+                        .await(send(first, QUORUM, "SELECT n FROM music.plays" + ROW))
+                        .message())
+                .filter(error -> !error.isEmpty()));
 
         increment(first, QUORUM, 4);
 
