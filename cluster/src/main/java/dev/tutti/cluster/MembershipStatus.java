@@ -1,5 +1,6 @@
 package dev.tutti.cluster;
 
+import java.util.BitSet;
 import dev.tutti.cluster.metadata.AcceptedDataLoss;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
@@ -21,7 +22,6 @@ import java.util.UUID;
  * @param clusterClockLagMicros the trusted wall time minus the time of HLC times and purging
  * @param isAcceptorFenced whether this node is an acceptor that may not vote until its peers have confirmed its disk
  * @param movingRangeCount the number of (keyspace, range) pairs that are moving
- * @param excludedNodeCount the members that are excluded from the majorities of any range
  * @param pendingDataLosses those accepted through this node that the metadata does not record yet
  */
 public record MembershipStatus(
@@ -38,7 +38,7 @@ public record MembershipStatus(
         long clusterClockLagMicros,
         boolean isAcceptorFenced,
         int movingRangeCount,
-        int excludedNodeCount,
+        
         List<Member> members,
         List<AcceptedDataLoss> pendingDataLosses) {
 
@@ -53,8 +53,7 @@ public record MembershipStatus(
             String rack,
             NodeState state,
             NodeStatus status,
-            boolean isAcceptor,
-            double ownership,
+            boolean isAcceptor, boolean isExcluded, double ownership,
             int pendingBootstrapRangeCount) {}
 
     static MembershipStatus collect(
@@ -72,7 +71,8 @@ public record MembershipStatus(
             }
             Arrays.setAll(maxOwnedCounts, nodeId -> Math.max(maxOwnedCounts[nodeId], ownedCounts[nodeId]));
         }
-        List<Member> members = metadata.getNodes().stream()
+        BitSet excludedIds = metadata.collectExcludedNodeIds();
+List<Member> members = metadata.getNodes().stream()
                 .map(node -> new Member(
                         node.id(),
                         node.hostId(),
@@ -80,7 +80,7 @@ public record MembershipStatus(
                         node.rack(),
                         node.state(),
                         cluster.getLiveness().getNodeStatus(node.id()),
-                        metadata.getAcceptorIds().contains(node.id()),
+                        metadata.getAcceptorIds().contains(node.id()), excludedIds.get(node.id()),
                         (double) maxOwnedCounts[node.id()] / metadata.getRangeCount(),
                         pendingBootstrapCounts[node.id()]))
                 .toList();
@@ -99,10 +99,7 @@ public record MembershipStatus(
                 time.getClusterClock().getLagMicros(),
                 isAcceptorFenced,
                 metadata.countRanges(ReplicaSet::isMoving),
-                (int) metadata.getKeyspaces().stream()
-                        .flatMapToInt(KeyspaceMetadata::streamExcludedNodeIds)
-                        .distinct()
-                        .count(),
+                
                 members,
                 pendingDataLosses);
     }

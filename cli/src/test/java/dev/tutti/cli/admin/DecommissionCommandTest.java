@@ -91,7 +91,7 @@ class DecommissionCommandTest {
     private static MemberStatus createMember(int nodeNumber, String membership) {
         String[] parts = membership.split("@", 0);
         String address = "127.0.0." + (parts.length > 1 ? parts[1] : String.valueOf(nodeNumber));
-        return new MemberStatus(address, new UUID(0, nodeNumber), "rack1", parts[0], true, 1, null);
+        return new MemberStatus(address, new UUID(0, nodeNumber), "rack1", parts[0], true, false, 1, null);
     }
 
     static ClusterStatus createStatus(String memberships) {

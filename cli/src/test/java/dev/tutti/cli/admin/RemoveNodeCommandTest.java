@@ -145,7 +145,7 @@ class RemoveNodeCommandTest {
                 List.of(),
                 summary,
                 List.of(summary),
-                List.of(new MemberStatus(ADDRESS, hostId, "rack1", "NORMAL", isUpInStatus, 1, null)),
+                List.of(new MemberStatus(ADDRESS, hostId, "rack1", "NORMAL", isUpInStatus, false, 1, null)),
                 List.of(),
                 0,
                 List.of(),

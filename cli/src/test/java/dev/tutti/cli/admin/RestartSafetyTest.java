@@ -1,5 +1,6 @@
 package dev.tutti.cli.admin;
 
+import dev.tutti.server.api.MemberStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.server.api.Placement;
@@ -33,6 +34,13 @@ class RestartSafetyTest {
     void allowsTheDownNodeItselfAndNodesOfOtherRanges() {
         assertThat(findObstacle(DEGRADED, DEGRADED, DOWN)).isEmpty();
         assertThat(findObstacle(DEGRADED, DEGRADED, THIRD)).isEmpty();
+    }
+
+    @Test
+    void doesNotCountOnNodeThatHasReturnedButIsStillExcluded() {
+        var node = new MemberStatus(FIRST, null, "rack1", "NORMAL", true, true, 1, StatusPrinterTest.REPORT);
+
+        assertThat(RestartSafety.isIntact(node)).isFalse();
     }
 
     @Test

@@ -63,11 +63,7 @@ public final class ExclusionProposer {
     }
 
     private void recordExclusions(ClusterMetadata metadata) {
-        var nodeIds = new BitSet();
-        metadata.getKeyspaces().stream()
-                .flatMapToInt(KeyspaceMetadata::streamExcludedNodeIds)
-                .forEach(nodeIds::set);
-        timers.recordExclusions(nodeIds, context.getNowNanos());
+        timers.recordExclusions(metadata.collectExcludedNodeIds(), context.getNowNanos());
     }
 
     private void runCheck() {

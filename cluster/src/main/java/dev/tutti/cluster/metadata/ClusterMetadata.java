@@ -1,5 +1,6 @@
 package dev.tutti.cluster.metadata;
 
+import java.util.BitSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tutti.cluster.version.ClusterFeature;
@@ -263,6 +264,16 @@ public final class ClusterMetadata {
                 .filter(run -> predicate.test(run.value()))
                 .mapToInt(RangeTable.Run::length)
                 .sum();
+    }
+
+    /** Returns the ids of the members that are excluded from the majorities of any range. It visits every run. */
+    public BitSet collectExcludedNodeIds() {
+        var nodeIds = new BitSet();
+        getKeyspaces().stream()
+                .flatMap(keyspace -> keyspace.replicaSets().streamValues())
+                .flatMapToInt(replicas -> Arrays.stream(replicas.excluded()))
+                .forEach(nodeIds::set);
+        return nodeIds;
     }
 
     /** Returns what the node must pull before it reports the range bootstrapped. */

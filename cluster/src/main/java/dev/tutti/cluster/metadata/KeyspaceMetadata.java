@@ -24,10 +24,7 @@ public record KeyspaceMetadata(
                 .toList();
     }
 
-    /** Returns the ids of the nodes that are excluded from any range, with repeats. */
-    public IntStream streamExcludedNodeIds() {
-        return replicaSets.streamValues().flatMapToInt(replicas -> Arrays.stream(replicas.excluded()));
-    }
+    
 
     public KeyspaceMetadata withReplication(Replication newReplication) {
         return new KeyspaceMetadata(id, name, newReplication, creationEpoch, replicaSets);

@@ -287,7 +287,7 @@ public final class Replica {
             return true;
         }
 
-        /** The first request does not say whether its consistency level is ONE. The coordinator's last resort does. */
+        /** Only a request that is the coordinator's last resort says whether its consistency level is ONE. */
         private ReplicaStatus judgeUnconfirmedRead(int keyspaceId) {
             if (!eligibility.canReadAlone(keyspaceId, range)) {
                 return ReplicaStatus.NOT_READY;

@@ -1,5 +1,6 @@
 package dev.tutti.server.monitoring;
 
+import dev.tutti.server.api.MemberStatus;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
@@ -34,18 +35,13 @@ record ExclusionWarnings(ClusterMetadata metadata, Map<Integer, NodeReport> repo
         }
     }
 
-    /** @param downAddresses the members that gossip reports as down */
-    List<String> listWarnings(List<String> downAddresses, int maxAddressCount) {
+    List<String> listWarnings(List<MemberStatus> members, int maxAddressCount) {
         var addressesByCondition = new EnumMap<Condition, List<String>>(Condition.class);
-        var excludedIds = new BitSet();
-        metadata.getKeyspaces().stream()
-                .flatMapToInt(KeyspaceMetadata::streamExcludedNodeIds)
-                .forEach(excludedIds::set);
-        for (NodeInfo node : metadata.getNodes()) {
-            findCondition(node, downAddresses.contains(node.address()), excludedIds.get(node.id()))
+        for (MemberStatus member : members) {
+            findCondition(member)
                     .ifPresent(condition -> addressesByCondition
                             .computeIfAbsent(condition, _ -> new ArrayList<>())
-                            .add(node.address()));
+                            .add(member.address()));
         }
         return addressesByCondition.entrySet().stream()
                 .map(entry ->
@@ -53,17 +49,21 @@ record ExclusionWarnings(ClusterMetadata metadata, Map<Integer, NodeReport> repo
                 .toList();
     }
 
-    private Optional<Condition> findCondition(NodeInfo node, boolean isDown, boolean isExcluded) {
-        int nodeId = node.id();
-        if (!isDown || node.state() == NodeState.REMOVING) {
-            return Optional.of(Condition.RETURNING).filter(_ -> isExcluded && !isDown);
+    private Optional<Condition> findCondition(MemberStatus member) {
+        if (member.isUp()) {
+            return Optional.of(Condition.RETURNING).filter(_ -> member.isExcluded());
         }
+        NodeInfo node = metadata.getNodeByAddress(member.address());
+        if (node == null || node.state() == NodeState.REMOVING) {
+            return Optional.empty();
+        }
+        int nodeId = node.id();
         if (metadata.countRanges(replicas -> replicas.canExclude(nodeId) && !replicas.isExcluded(nodeId)) > 0) {
             return Optional.of(Condition.NOT_EXCLUDED);
         }
         boolean isCovered =
                 metadata.countRanges(replicas -> replicas.isExcluded(nodeId) && !areOthersCovered(replicas)) == 0;
-        return Optional.of(isCovered ? Condition.COVERED : Condition.UNCOVERED).filter(_ -> isExcluded);
+        return Optional.of(isCovered ? Condition.COVERED : Condition.UNCOVERED).filter(_ -> member.isExcluded());
     }
 
     private boolean areOthersCovered(ReplicaSet replicas) {

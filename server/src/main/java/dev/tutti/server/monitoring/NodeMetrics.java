@@ -221,7 +221,7 @@ final class NodeMetrics {
         addGauge(
                 "cluster_excluded_nodes",
                 "Members that count toward no majority in some range",
-                cluster.excludedNodeCount());
+                cluster.members().stream().filter(member -> member.isExcluded()).count());
         addGauge("metadata_epoch", "The latest epoch on this node", cluster.epoch());
         addGauge("moving_ranges", "Ranges whose replicas are changing", cluster.movingRangeCount());
         addGauge("clock_trusted", "1 if the clock agrees with the peers'", cluster.isClockTrusted() ? 1 : 0);

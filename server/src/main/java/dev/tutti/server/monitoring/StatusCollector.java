@@ -70,8 +70,7 @@ public final class StatusCollector {
                 member.hostId(),
                 member.rack(),
                 member.state().name(),
-                member.status() != NodeStatus.DOWN,
-                member.ownership(),
+                member.status() != NodeStatus.DOWN, member.isExcluded(), member.ownership(),
                 report);
     }
 }

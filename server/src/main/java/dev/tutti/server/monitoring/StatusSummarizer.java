@@ -65,7 +65,7 @@ final class StatusSummarizer {
                         MemberHistory.of(metadata).dataLosses().stream().map(AcceptedDataLoss::formatWarning),
                         groupWarnings(members).stream(),
                         new ExclusionWarnings(metadata, reportsByNodeId)
-                                .listWarnings(listDownAddresses(members), MAX_ADDRESSES_PER_WARNING).stream(),
+                                .listWarnings(members, MAX_ADDRESSES_PER_WARNING).stream(),
                         checkRacks(metadata).stream(),
                         checkImportMode(metadata).stream(),
                         checkProtocolVersions(metadata).stream())
@@ -88,12 +88,7 @@ final class StatusSummarizer {
                 warnings);
     }
 
-    private static List<String> listDownAddresses(List<MemberStatus> members) {
-        return members.stream()
-                .filter(member -> !member.isUp())
-                .map(MemberStatus::address)
-                .toList();
-    }
+    
 
     private static Map<Integer, NodeReport> indexReports(ClusterMetadata metadata, List<MemberStatus> members) {
         var reportsByAddress = new HashMap<String, @Nullable NodeReport>();

@@ -49,16 +49,17 @@ function formatBytes(bytes) {
   return `${(bytes / 1024 ** exponent).toFixed(exponent ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB"][exponent]}`;
 }
 
-function classifyNode({ isUp, report, membership }) {
+function classifyNode({ isUp, isExcluded, report, membership }) {
   if (!isUp) return "down";
+  if (isExcluded) return "attention";
   if (membership === "ADMITTED" && !report?.warnings.length) return "moving";
   if (report?.state !== "SERVING" || report.warnings.length > 0 || report.catchUps.length > 0) return "attention";
   return membership === "NORMAL" ? "serving" : "moving";
 }
 
-function describeState({ isUp, report, membership }) {
+function describeState({ isUp, isExcluded, report, membership }) {
   const state = isUp ? (report?.state ?? "no report") + (report?.catchUps.length ? ", catching up" : "") : "down";
-  return (membership === "NORMAL" ? state : `${state}, ${membership}`).toLowerCase();
+  return [state, isExcluded && "excluded", membership !== "NORMAL" && membership].filter(Boolean).join(", ").toLowerCase();
 }
 
 /** Replaces an element's content, unless that would clear a selection. The element is then labelled as paused. */

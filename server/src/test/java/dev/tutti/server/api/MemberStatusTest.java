@@ -30,6 +30,6 @@ class MemberStatusTest {
     }
 
     private static MemberStatus createMember(String address, long hostId) {
-        return new MemberStatus(address, new UUID(0, hostId), "r", "NORMAL", true, 1, null);
+        return new MemberStatus(address, new UUID(0, hostId), "r", "NORMAL", true, false, 1, null);
     }
 }

@@ -105,8 +105,7 @@ public final class TestReports {
                             node.hostId(),
                             node.rack(),
                             node.state().name(),
-                            report != null,
-                            ownership,
+                            report != null, metadata.collectExcludedNodeIds().get(node.id()), ownership,
                             report);
                 })
                 .toList();
