@@ -1,6 +1,5 @@
 package dev.tutti.cluster;
 
-import java.util.BitSet;
 import dev.tutti.cluster.metadata.AcceptedDataLoss;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
@@ -9,6 +8,7 @@ import dev.tutti.cluster.metadata.RangeTable;
 import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.cluster.time.TimeService;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.UUID;
 
@@ -38,7 +38,7 @@ public record MembershipStatus(
         long clusterClockLagMicros,
         boolean isAcceptorFenced,
         int movingRangeCount,
-        
+
         List<Member> members,
         List<AcceptedDataLoss> pendingDataLosses) {
 
@@ -53,7 +53,9 @@ public record MembershipStatus(
             String rack,
             NodeState state,
             NodeStatus status,
-            boolean isAcceptor, boolean isExcluded, double ownership,
+            boolean isAcceptor,
+            boolean isExcluded,
+            double ownership,
             int pendingBootstrapRangeCount) {}
 
     static MembershipStatus collect(
@@ -72,7 +74,7 @@ public record MembershipStatus(
             Arrays.setAll(maxOwnedCounts, nodeId -> Math.max(maxOwnedCounts[nodeId], ownedCounts[nodeId]));
         }
         BitSet excludedIds = metadata.collectExcludedNodeIds();
-List<Member> members = metadata.getNodes().stream()
+        List<Member> members = metadata.getNodes().stream()
                 .map(node -> new Member(
                         node.id(),
                         node.hostId(),
@@ -80,7 +82,8 @@ List<Member> members = metadata.getNodes().stream()
                         node.rack(),
                         node.state(),
                         cluster.getLiveness().getNodeStatus(node.id()),
-                        metadata.getAcceptorIds().contains(node.id()), excludedIds.get(node.id()),
+                        metadata.getAcceptorIds().contains(node.id()),
+                        excludedIds.get(node.id()),
                         (double) maxOwnedCounts[node.id()] / metadata.getRangeCount(),
                         pendingBootstrapCounts[node.id()]))
                 .toList();
@@ -99,7 +102,6 @@ List<Member> members = metadata.getNodes().stream()
                 time.getClusterClock().getLagMicros(),
                 isAcceptorFenced,
                 metadata.countRanges(ReplicaSet::isMoving),
-                
                 members,
                 pendingDataLosses);
     }

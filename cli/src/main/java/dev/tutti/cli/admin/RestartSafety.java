@@ -22,7 +22,9 @@ record RestartSafety(ClusterStatus status, Map<String, Placement> placements) {
     /** Returns whether the node counts toward every quorum of its ranges, and has fetched what it missed. */
     static boolean isIntact(MemberStatus node) {
         NodeReport report = node.report();
-        return node.isUp() && !node.isExcluded() && report != null
+        return node.isUp()
+                && !node.isExcluded()
+                && report != null
                 && report.state() == ProcessState.SERVING
                 && report.isCoordinating()
                 && !report.isDiskFull()

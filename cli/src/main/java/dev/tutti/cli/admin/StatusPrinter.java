@@ -183,7 +183,10 @@ final class StatusPrinter {
         } else {
             state = node.isUp() ? "no answer" : "down";
         }
-        return (state + (node.isExcluded() ? ", excluded" : "") + (Statuses.isSettled(node) ? "" : ", " + node.membership())).toLowerCase(Locale.ROOT);
+        return (state
+                        + (node.isExcluded() ? ", excluded" : "")
+                        + (Statuses.isSettled(node) ? "" : ", " + node.membership()))
+                .toLowerCase(Locale.ROOT);
     }
 
     private static List<String> concatenate(List<String> first, List<String> second) {

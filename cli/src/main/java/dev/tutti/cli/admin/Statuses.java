@@ -29,7 +29,9 @@ public final class Statuses {
     /** Returns whether the node is up, serves clients and all of its ranges, and is neither joining nor leaving. */
     public static boolean isHealthy(MemberStatus node) {
         NodeReport report = node.report();
-        return node.isUp() && !node.isExcluded() && isSettled(node)
+        return node.isUp()
+                && !node.isExcluded()
+                && isSettled(node)
                 && report != null
                 && report.state() == ProcessState.SERVING
                 && report.unreadyRangeCount() == 0;

@@ -1,8 +1,8 @@
 package dev.tutti.cli.admin;
 
-import dev.tutti.server.api.MemberStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.server.api.MemberStatus;
 import dev.tutti.server.api.Placement;
 import java.util.List;
 import java.util.Map;

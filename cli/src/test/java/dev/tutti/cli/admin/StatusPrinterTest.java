@@ -83,7 +83,9 @@ class StatusPrinterTest {
                         null,
                         "rack1",
                         "NORMAL",
-                        index >= downCount, false, 0.003,
+                        index >= downCount,
+                        false,
+                        0.003,
                         index >= downCount ? REPORT : null))
                 .toList();
         var move = new Transfer("zolt", 1, 4, 1024, 600, "");

@@ -1,6 +1,5 @@
 package dev.tutti.cluster.metadata;
 
-import java.util.BitSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tutti.cluster.version.ClusterFeature;
@@ -8,6 +7,7 @@ import dev.tutti.core.data.Shards;
 import dev.tutti.core.runtime.Endpoint;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;

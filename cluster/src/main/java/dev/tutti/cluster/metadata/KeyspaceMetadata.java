@@ -2,7 +2,6 @@ package dev.tutti.cluster.metadata;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -23,8 +22,6 @@ public record KeyspaceMetadata(
                 .distinct()
                 .toList();
     }
-
-    
 
     public KeyspaceMetadata withReplication(Replication newReplication) {
         return new KeyspaceMetadata(id, name, newReplication, creationEpoch, replicaSets);

@@ -19,7 +19,9 @@ public record MemberStatus(
         UUID hostId,
         String rack,
         String membership,
-        boolean isUp, @JsonProperty(required = false) boolean isExcluded, double ownership,
+        boolean isUp,
+        @JsonProperty(required = false) boolean isExcluded,
+        double ownership,
         @Nullable NodeReport report) {
     /** Compares with a member of another status, whose address may differ. */
     public boolean isSameMember(MemberStatus other) {

@@ -1,15 +1,13 @@
 package dev.tutti.server.monitoring;
 
-import dev.tutti.server.api.MemberStatus;
 import dev.tutti.cluster.metadata.ClusterMetadata;
-import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.cluster.metadata.ReplicaSet;
+import dev.tutti.server.api.MemberStatus;
 import dev.tutti.server.api.NodeReport;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +23,7 @@ record ExclusionWarnings(ClusterMetadata metadata, Map<Integer, NodeReport> repo
         NOT_EXCLUDED("not excluded from QUORUM, so if another replica of its ranges reboots, they wait for it or for"
                 + " `tutti trust-disk`"),
         UNCOVERED("excluded from QUORUM; its ranges would not yet survive the reboot of another replica"),
-        COVERED("excluded from QUORUM; its ranges would survive the reboot or replacement of another replica"),
+        COVERED("excluded from QUORUM; its ranges would survive the reboot of another replica"),
         RETURNING("excluded from QUORUM until its ranges answer reads and the metadata acceptors have included it");
 
         private final String text;

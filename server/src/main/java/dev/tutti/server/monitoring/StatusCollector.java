@@ -70,7 +70,9 @@ public final class StatusCollector {
                 member.hostId(),
                 member.rack(),
                 member.state().name(),
-                member.status() != NodeStatus.DOWN, member.isExcluded(), member.ownership(),
+                member.status() != NodeStatus.DOWN,
+                member.isExcluded(),
+                member.ownership(),
                 report);
     }
 }

@@ -88,8 +88,6 @@ final class StatusSummarizer {
                 warnings);
     }
 
-    
-
     private static Map<Integer, NodeReport> indexReports(ClusterMetadata metadata, List<MemberStatus> members) {
         var reportsByAddress = new HashMap<String, @Nullable NodeReport>();
         members.forEach(member -> reportsByAddress.put(member.address(), member.report()));

@@ -105,7 +105,9 @@ public final class TestReports {
                             node.hostId(),
                             node.rack(),
                             node.state().name(),
-                            report != null, metadata.collectExcludedNodeIds().get(node.id()), ownership,
+                            report != null,
+                            metadata.collectExcludedNodeIds().get(node.id()),
+                            ownership,
                             report);
                 })
                 .toList();

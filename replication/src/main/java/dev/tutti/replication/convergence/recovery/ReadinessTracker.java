@@ -125,7 +125,9 @@ public final class ReadinessTracker {
                         && rollbacks.isProvenByAttesters(
                                 diskId -> ReadinessRules.isAttesterPulled(replica, diskId, requiredHlcTime)))) {
             replica.markProvisional(() -> true);
-        } else if (!replica.isReadableAlone() && !rollbacks.isUnconfirmedCopy() && ReadinessRules.hasPulledWholeMajority(replica, nodeId, requiredHlcTime)) {
+        } else if (!replica.isReadableAlone()
+                && !rollbacks.isUnconfirmedCopy()
+                && ReadinessRules.hasPulledWholeMajority(replica, nodeId, requiredHlcTime)) {
             replica.markReadableAlone();
         }
     }

@@ -42,7 +42,7 @@ public final class Route {
     public int secondRequestDebt;
 
     private final int currentMask;
-private final int excludedMask;
+    private final int excludedMask;
 
     /** By the ordinal of the consistency level. */
     private final QuorumPolicy[] policies = new QuorumPolicy[LEVELS.length];
@@ -63,7 +63,7 @@ private final int excludedMask;
         allMask = replicas.createMask(_ -> true);
         remoteMask = replicas.createMask(nodeId -> nodeId != localNodeId);
         excludedMask = replicas.createMask(replicas::isExcluded);
-currentMask = replicas.createMask(replicas::isCurrent);
+        currentMask = replicas.createMask(replicas::isCurrent);
         retainedMask = currentMask & replicas.createMask(replicas::isTarget);
         Arrays.setAll(
                 policies,
@@ -88,7 +88,10 @@ currentMask = replicas.createMask(replicas::isCurrent);
                 aliveCount,
                 "Cannot achieve consistency level " + consistency + ": " + aliveCount + " replicas are alive and "
                         + requiredCount + " are required"
-                        + (isMoving ? ", both before and after a move" : "") + ((aliveMask & excludedMask & ~group.slotMask()) != 0 ? "; another is alive but still excluded, see tutti status" : ""));
+                        + (isMoving ? ", both before and after a move" : "")
+                        + ((aliveMask & excludedMask & ~group.slotMask()) != 0
+                                ? "; another is alive but still excluded, see tutti status"
+                                : ""));
     }
 
     /** Returns the replica with the lowest slot in mask, which must not be empty. */
