@@ -19,7 +19,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,19 +27,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReplicaClockCheckTest {
     private static final Duration PAUSE = Duration.ofSeconds(2);
 
-    /** Its closed timestamp would refuse a late write too, so anti-entropy is among them. */
-    private static final Predicate<Message> IS_GOSSIP_OR_REPAIR = message -> !message.isLocal()
-            && (message.target().shard() == Endpoint.CONTROL_SHARD
-                    || message.getRpcMethod().matches("(round|pull|transfer).*"));
-
-    private static final Predicate<Message> IS_CLOCK_REPORT =
-            message -> message.getRpcMethod().startsWith("replica.clock");
-
     private final Scenario scenario = new Scenario(1, 3, 3);
 
     @Test
     void needsNoClockReportWhileRemoteReplicasAcknowledge() {
-        scenario.simulation.getNetwork().setDropFilter(IS_CLOCK_REPORT);
+        scenario.simulation.getNetwork().setDropFilter(ReplicaClockCheckTest::isClockReport);
 
         assertThat(writeExpiringValue(scenario, ALL)).isEqualTo(Outcome.ACKNOWLEDGED);
     }
@@ -65,7 +56,7 @@ class ReplicaClockCheckTest {
             if (message.type() == MessageType.WRITE_REQUEST) {
                 writeRequests.add(message);
             }
-            return IS_GOSSIP_OR_REPAIR.test(message);
+            return isGossipOrRepair(message);
         });
 
         assertThat(writeExpiringValue(versioned, QUORUM)).isEqualTo(Outcome.REFUSED);
@@ -106,16 +97,27 @@ class ReplicaClockCheckTest {
     void refusesWithoutSendingOnceCutOff() {
         scenario.simulation
                 .getNetwork()
-                .setDropFilter(IS_CLOCK_REPORT.or(message -> message.type() == MessageType.WRITE_REQUEST));
+                .setDropFilter(message -> isClockReport(message) || message.type() == MessageType.WRITE_REQUEST);
 
         assertThat(writeExpiringValue(scenario, QUORUM)).isEqualTo(Outcome.UNKNOWN);
         assertThat(writeExpiringValue(scenario, QUORUM)).isEqualTo(Outcome.REFUSED);
     }
 
+    /** A closed timestamp would refuse a late write too, so anti-entropy is among these messages. */
+    private static boolean isGossipOrRepair(Message message) {
+        return !message.isLocal()
+                && (message.target().shard() == Endpoint.CONTROL_SHARD
+                        || message.getRpcMethod().matches("(round|pull|transfer).*"));
+    }
+
+    private static boolean isClockReport(Message message) {
+        return message.getRpcMethod().startsWith("replica.clock");
+    }
+
     private static void pauseCoordinatorWithClocks(Scenario scenario, List<SimulatedNode> pausedPeers) {
         SimulatedNode coordinator = scenario.getNode(0);
         scenario.pauseRepair();
-        scenario.simulation.getNetwork().setDropFilter(IS_GOSSIP_OR_REPAIR);
+        scenario.simulation.getNetwork().setDropFilter(ReplicaClockCheckTest::isGossipOrRepair);
         scenario.simulation.runFor(Duration.ofMillis(20));
         pausedPeers.forEach(peer -> peer.getProcess().pause());
         coordinator.getProcess().pause();
