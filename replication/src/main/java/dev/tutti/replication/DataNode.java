@@ -112,7 +112,8 @@ public final class DataNode {
     private static CompletableFuture<DataNode> runHandover(
             NodeEnvironment environment, NodeSettings settings, Rpc controlRpc, ExclusionException exclusion) {
         var controller = new BackgroundController(
-                environment.control().eventLoop().getClock().getMonotonicNanos());
+                environment.control().eventLoop().getClock().getMonotonicNanos(),
+                environment.shards().size());
         return new Handover(environment, settings, controlRpc, exclusion)
                 .run(() -> openStorage(
                         environment,
@@ -170,7 +171,8 @@ public final class DataNode {
             NodeEnvironment environment, NodeSettings settings, Rpc controlRpc, ClusterMember cluster, NodeDisk disk) {
         EventLoop controlLoop = environment.control().eventLoop();
         var suspicions = new NodeSuspicions();
-        var controller = new BackgroundController(controlLoop.getClock().getMonotonicNanos());
+        var controller = new BackgroundController(
+                controlLoop.getClock().getMonotonicNanos(), environment.shards().size());
         List<PacedScheduler> schedulers = createSchedulers(environment, controller);
         BiFunction<Integer, StorageEngine, CompletableFuture<DataShard>> startShard = (index, engine) -> Futures.callOn(
                         environment.shards().get(index).eventLoop(),

@@ -23,6 +23,9 @@ public interface BackgroundScheduler {
     /** Runs a slice of about 1 to 5 ms, which may block, as {@link WorkClass#BACKGROUND}. */
     <T> CompletableFuture<T> runBlocking(JobKind kind, Callable<T> slice);
 
+    /** Records how long a log write or a block load took, for which a client waited. */
+    default void recordDiskLatency(long nowNanos, long latencyNanos) {}
+
     /** Runs a slice of at most about 0.3 ms on the event loop, never inline. */
     <T> CompletableFuture<T> runOnLoop(JobKind kind, Callable<T> slice);
 }

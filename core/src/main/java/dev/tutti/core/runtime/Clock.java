@@ -13,6 +13,11 @@ public interface Clock {
         return 0;
     }
 
+    /** Returns the time in which the calling thread has neither run nor waited for a processor. Blocks. Compare values by subtraction. */
+    default long getThreadBlockedNanos() {
+        return 0;
+    }
+
     /** Returns the calling thread's processor time. Where no thread is ever descheduled, that is the monotonic time. */
     default long getThreadCpuNanos() {
         return getMonotonicNanos();

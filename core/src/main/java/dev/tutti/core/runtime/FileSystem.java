@@ -44,6 +44,11 @@ public interface FileSystem {
     /** Deletes the file if it exists. Open handles stay readable. */
     void delete(Path file) throws IOException;
 
+    /** Like {@link #delete}, for a large file beside the log. While space is plentiful, it may be freed over the next seconds. */
+    default void deleteGradually(Path file) throws IOException {
+        delete(file);
+    }
+
     void syncDirectory(Path directory) throws IOException;
 
     long getUsableBytes(Path directory) throws IOException;

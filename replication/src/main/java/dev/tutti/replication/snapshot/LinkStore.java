@@ -88,7 +88,7 @@ final class LinkStore {
         if (fileSystem.exists(partDirectory)) {
             fileSystem.delete(getPath(partName, VIEW_NAME));
             for (String name : fileSystem.list(partDirectory)) {
-                fileSystem.delete(getPath(partName, name));
+                fileSystem.deleteGradually(getPath(partName, name));
             }
             fileSystem.delete(partDirectory);
         }

@@ -16,7 +16,9 @@ import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
@@ -29,25 +31,26 @@ class PacedSchedulerTest {
     private final EventLoop loop =
             new MeteredLoop(simulation.addMachine("10.0.0.1").startProcess().getLoop(0));
     private final BackgroundController controller =
-            new BackgroundController(loop.getClock().getMonotonicNanos());
+            new BackgroundController(loop.getClock().getMonotonicNanos(), 1);
     private final PacedScheduler scheduler = new PacedScheduler(loop, controller);
     private long cpuNanos;
+    private long blockedNanos;
 
     @Test
     void usesMaximumShareWithoutLiveRequests() {
         startEndlessJob(JobKind.REPAIR);
 
-        assertThat(measureShare()).isCloseTo(BackgroundController.MAX_SHARE, withinPercentage(5));
+        assertThat(measureShare()).isCloseTo(BackgroundShare.MAX_SHARE, withinPercentage(5));
     }
 
     @Test
     void staysNearMinimumShareIfMoreSlowsRequests() {
-        startSlowRequests(() -> controller.getShare() > BackgroundController.MIN_SHARE);
+        startSlowRequests(() -> !controller.getProcessor().isAtMinimum());
         startEndlessJob(JobKind.REPAIR);
         startEndlessJob(JobKind.COMPACTION);
 
         // The controller tries one increment above the minimum in every second period.
-        double expectedShare = BackgroundController.MIN_SHARE + BackgroundController.SHARE_INCREMENT / 2;
+        double expectedShare = BackgroundController.MIN_PROCESSOR_SHARE * (1 + BackgroundShare.RELATIVE_INCREMENT / 2);
         assertThat(measureShare()).isCloseTo(expectedShare, withinPercentage(5));
     }
 
@@ -57,15 +60,31 @@ class PacedSchedulerTest {
         simulation.runFor(WINDOW);
         startEndlessJob(JobKind.REPAIR);
 
-        assertThat(measureShare()).isCloseTo(BackgroundController.MAX_SHARE, withinPercentage(5));
+        assertThat(measureShare()).isCloseTo(BackgroundShare.MAX_SHARE, withinPercentage(5));
+    }
+
+    @Test
+    void staysNearMinimumDiskShareIfMoreSlowsTheLog() {
+        startSlowLogWrites(() -> !controller.getDisk().isAtMinimum());
+
+        double expectedShare = BackgroundController.MIN_DISK_SHARE * (1 + BackgroundShare.RELATIVE_INCREMENT / 2);
+        assertThat(measureDiskShare()).isCloseTo(expectedShare, withinPercentage(5));
+    }
+
+    @Test
+    void usesMaximumDiskShareIfTheLogIsAsSlowWithoutBackgroundWork() {
+        startSlowLogWrites(() -> true);
+        simulation.runFor(WINDOW);
+
+        assertThat(measureDiskShare()).isCloseTo(BackgroundShare.MAX_SHARE, withinPercentage(5));
     }
 
     @Test
     void doesNotPaceFlushes() {
-        startSlowRequests(() -> controller.getShare() > BackgroundController.MIN_SHARE);
+        startSlowRequests(() -> !controller.getProcessor().isAtMinimum());
         startEndlessJob(JobKind.FLUSH);
 
-        assertThat(measureShare()).isGreaterThan(BackgroundController.MAX_SHARE);
+        assertThat(measureShare()).isGreaterThan(BackgroundShare.MAX_SHARE);
     }
 
     @Test
@@ -89,11 +108,30 @@ class PacedSchedulerTest {
                         .thenApply(_ -> true)));
     }
 
-    /** One request in five is slow while isSlow holds. */
+    /** Starts a job that only waits for the disk, and returns that time per elapsed time. */
+    private double measureDiskShare() {
+        loop.requireSuccess(Futures.repeatWhile(
+                loop,
+                () -> scheduler
+                        .runBlocking(JobKind.COMPACTION, () -> blockedNanos += SLICE_NANOS)
+                        .thenApply(_ -> true)));
+        return measureShare(() -> blockedNanos);
+    }
+
     private void startSlowRequests(BooleanSupplier isSlow) {
+        startOperations(scheduler::recordLatency, isSlow);
+    }
+
+    /** The log has a scheduler of its own, which sees no slices. */
+    private void startSlowLogWrites(BooleanSupplier isSlow) {
+        startOperations(new PacedScheduler(loop, controller)::recordDiskLatency, isSlow);
+    }
+
+    /** One operation in five is slow while isSlow holds. */
+    private void startOperations(BiConsumer<Long, Long> recorder, BooleanSupplier isSlow) {
         loop.scheduleRepeatedly(MILLISECOND_NANOS, () -> {
             for (int index = 0; index < 5; index++) {
-                scheduler.recordLatency(
+                recorder.accept(
                         loop.getClock().getMonotonicNanos(),
                         index == 0 && isSlow.getAsBoolean() ? 100 * MILLISECOND_NANOS : 0);
             }
@@ -102,10 +140,14 @@ class PacedSchedulerTest {
 
     /** Returns the processor time of the slices per elapsed time, once the controller has settled. */
     private double measureShare() {
+        return measureShare(() -> cpuNanos);
+    }
+
+    private double measureShare(LongSupplier usedNanos) {
         simulation.runFor(WINDOW);
-        long startCpuNanos = cpuNanos;
+        long startNanos = usedNanos.getAsLong();
         simulation.runFor(WINDOW);
-        return (double) (cpuNanos - startCpuNanos) / WINDOW.toNanos();
+        return (double) (usedNanos.getAsLong() - startNanos) / WINDOW.toNanos();
     }
 
     /** A simulated loop whose clock shows cpuNanos as its processor time. */
@@ -124,6 +166,11 @@ class PacedSchedulerTest {
         @Override
         public long getThreadCpuNanos() {
             return cpuNanos;
+        }
+
+        @Override
+        public long getThreadBlockedNanos() {
+            return blockedNanos;
         }
 
         @Override

@@ -20,6 +20,11 @@ final class DiskFileHandle implements DirectReadable {
     /** Copying this much from the page cache holds an event loop about as long as sending it does. */
     private static final int MAX_NON_BLOCKING_READ_BYTES = 2 << 20;
 
+    /** A read of this size is probably followed by one of the next bytes. */
+    private static final int MIN_SCAN_READ_BYTES = 32 << 10;
+
+    private static final int READ_AHEAD_BYTES = 128 << 10;
+
     /** A hit in the page cache saves about as much CPU as this many misses cost. */
     private static final int PROBE_CREDIT_PER_HIT = 16;
 
@@ -56,11 +61,26 @@ final class DiskFileHandle implements DirectReadable {
     @Override
     public void read(long position, byte[] target, int offset, int length) throws IOException {
         for (int readBytes = 0; readBytes < length; ) {
+            int pieceLength = Math.min(length - readBytes, MAX_TRANSFER_BYTES);
+            prefetchBytes(
+                    position + readBytes, pieceLength + (pieceLength < MIN_SCAN_READ_BYTES ? 0 : READ_AHEAD_BYTES));
             int byteCount = readOnce(wrap(target, offset + readBytes, length - readBytes), position + readBytes);
             if (byteCount < 0) {
                 throw new EOFException(path + " ends before position=" + position + " plus length=" + length);
             }
             readBytes += byteCount;
+        }
+    }
+
+    /** Replaces the kernel's readahead, whose requests of several MiB hold the disk for milliseconds. */
+    private void prefetchBytes(long position, int length) {
+        long stamp = descriptorLock.readLock();
+        try {
+            if (descriptor >= 0) {
+                Linux.prefetchBytes(descriptor, position, length);
+            }
+        } finally {
+            descriptorLock.unlockRead(stamp);
         }
     }
 

@@ -26,6 +26,7 @@ public final class DiskFileSystem implements FileSystem {
     private static final int DESCRIPTOR_LIMIT_PER_READ_ONLY_FILE = 30;
 
     private final DescriptorCache descriptors;
+    private final FileReclaimer reclaimer = new FileReclaimer();
     private volatile @Nullable StandbyFiles standbyFiles;
 
     public DiskFileSystem() {
@@ -160,6 +161,12 @@ public final class DiskFileSystem implements FileSystem {
     public void delete(Path file) throws IOException {
         descriptors.pinFiles(file);
         Files.deleteIfExists(file);
+    }
+
+    @Override
+    public void deleteGradually(Path file) throws IOException {
+        descriptors.pinFiles(file);
+        reclaimer.deleteFile(file);
     }
 
     @Override

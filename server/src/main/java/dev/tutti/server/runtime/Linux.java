@@ -44,6 +44,13 @@ public final class Linux {
     };
 
     private static final int POSIX_FADV_RANDOM = 1;
+    private static final int POSIX_FADV_WILLNEED = 3;
+    private static final int O_WRONLY_CLOEXEC = 0x80001;
+    private static final int F_SETSIG = 10;
+    private static final int F_SETLEASE = 1024;
+    private static final int F_WRLCK = 1;
+    private static final int F_UNLCK = 2;
+    private static final int SIGURG = 23;
     private static final int RWF_NOWAIT = 8;
     private static final int CLOCK_MONOTONIC_RAW = 4;
 
@@ -80,6 +87,15 @@ public final class Linux {
         static final MethodHandle MMAP =
                 link("mmap", JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG);
         static final MethodHandle MUNMAP = link("munmap", JAVA_INT, JAVA_LONG, JAVA_LONG);
+
+        static final MethodHandle FTRUNCATE = link("ftruncate", JAVA_INT, JAVA_INT, JAVA_LONG);
+        static final MethodHandle FSYNC = link("fsync", JAVA_INT, JAVA_INT);
+
+        static final MethodHandle FCNTL = Linker.nativeLinker()
+                .downcallHandle(
+                        Linker.nativeLinker().defaultLookup().findOrThrow("fcntl"),
+                        FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT),
+                        Linker.Option.firstVariadicArg(2));
 
         static final MethodHandle SYSCALL = Linker.nativeLinker()
                 .downcallHandle(
@@ -160,6 +176,42 @@ public final class Linux {
     /** Returns a descriptor whose reads bypass the page cache, or a negative value on failure. */
     static int openForDirectReads(Path file) {
         return O_DIRECT == 0 ? -1 : openDescriptor(file, O_RDONLY_CLOEXEC | O_DIRECT);
+    }
+
+    /** Returns a descriptor of an existing file, or a negative value on failure. */
+    static int openForWrites(Path file) {
+        return openDescriptor(file, O_WRONLY_CLOEXEC);
+    }
+
+    /** Starts to read exactly these bytes into the page cache. A read that finds them there starts no readahead. */
+    static void prefetchBytes(int descriptor, long position, long length) {
+        try {
+            var _ = (int) Functions.FADVISE.invokeExact(descriptor, position, length, POSIX_FADV_WILLNEED);
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot call posix_fadvise", e);
+        }
+    }
+
+    /** Returns false on failure. */
+    static boolean truncateDurably(int descriptor, long sizeBytes) {
+        try {
+            return (int) Functions.FTRUNCATE.invokeExact(descriptor, sizeBytes) == 0
+                    && (int) Functions.FSYNC.invokeExact(descriptor) == 0;
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot call ftruncate or fsync", e);
+        }
+    }
+
+    /** Returns whether the kernel confirms that the file is open nowhere else, by granting a write lease. */
+    static boolean isOnlyDescriptor(int descriptor) {
+        try {
+            // An open during the lease raises a signal. The default one would end the process, and this one is ignored.
+            return (int) Functions.FCNTL.invokeExact(descriptor, F_SETSIG, SIGURG) == 0
+                    && (int) Functions.FCNTL.invokeExact(descriptor, F_SETLEASE, F_WRLCK) == 0
+                    && (int) Functions.FCNTL.invokeExact(descriptor, F_SETLEASE, F_UNLCK) == 0;
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot call fcntl", e);
+        }
     }
 
     /** Makes a system call whose further arguments are zero, and returns its result, which is -1 on failure. */

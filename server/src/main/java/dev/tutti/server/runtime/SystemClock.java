@@ -1,11 +1,16 @@
 package dev.tutti.server.runtime;
 
 import dev.tutti.core.runtime.Clock;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 
 /** The machine's clocks. */
 final class SystemClock implements Clock {
+    private static final Path SCHEDULER_STATISTICS = Path.of("/proc/thread-self/schedstat");
+
     @Override
     public long getWallMicros() {
         Instant now = Instant.now();
@@ -26,6 +31,18 @@ final class SystemClock implements Clock {
     private static long measureSlewNanos() {
         long rawNanos = Linux.getRawMonotonicNanos();
         return System.nanoTime() - rawNanos;
+    }
+
+    @Override
+    public long getThreadBlockedNanos() {
+        try {
+            // The second field is the time in the run queue.
+            long runQueueNanos =
+                    Long.parseLong(Files.readString(SCHEDULER_STATISTICS).split(" ", 3)[1]);
+            return System.nanoTime() - getThreadCpuNanos() - runQueueNanos;
+        } catch (IOException _) {
+            return 0;
+        }
     }
 
     @Override

@@ -276,7 +276,7 @@ public final class FileCatalog {
         replaceFiles();
         addedUses.forEach(this::closeIfUnused);
         obsoleteIds.forEach(
-                fileId -> tasks.runCleanup(() -> manifestFile.fileSystem().delete(store.getPath(fileId))));
+                fileId -> tasks.runCleanup(() -> manifestFile.fileSystem().deleteGradually(store.getPath(fileId))));
     }
 
     private void replaceFiles() {

@@ -178,6 +178,7 @@ public final class NodeLog {
     @SuppressWarnings("NonAtomicVolatileUpdate") // Only this loop writes.
     private void finishFrame(long endPosition, long startNanos) {
         syncCount++;
+        tasks.recordDiskWait(startNanos);
         durablePosition = endPosition;
         for (int shard = 0; shard < commits.length; shard++) {
             ShardLog.Commit commit = commits[shard];

@@ -272,6 +272,7 @@ public final class ReadService {
         private int roundCount;
         private int heldBytes;
         private int pendingBlockCount;
+        private long loadStartNanos;
         private boolean hasFailedLoad;
 
         WaitingRead(
@@ -323,6 +324,7 @@ public final class ReadService {
                 pendingBlockCount++;
             }
             loadingReadCount++;
+            loadStartNanos = tasks.getLoop().getClock().getMonotonicNanos();
             loads.loadBlocks(plan.getMissingBlocks(), this);
         }
 
@@ -337,6 +339,7 @@ public final class ReadService {
                 return;
             }
             loadingReadCount--;
+            tasks.recordDiskWait(loadStartNanos);
             if (hasFailedLoad) {
                 // A blocking read retries sector by sector, and reports a block as damaged only if the merge needs it.
                 mergeOnThread();

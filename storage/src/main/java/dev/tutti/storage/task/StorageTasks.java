@@ -63,6 +63,12 @@ public final class StorageTasks {
                 : track(scheduler.runBlocking(kind, slice));
     }
 
+    /** Tells the scheduler that a disk operation, for which a client has waited since startNanos, has just ended. */
+    public void recordDiskWait(long startNanos) {
+        long nowNanos = loop.getClock().getMonotonicNanos();
+        scheduler.recordDiskLatency(nowNanos, nowNanos - startNanos);
+    }
+
     /** Closes or deletes something that nothing depends on, even once stopped. Recovery removes what this misses. */
     public void runCleanup(Closeable cleanup) {
         loop.requireSuccess(track(loop.submitBlocking(WorkClass.BACKGROUND, () -> {

@@ -1,17 +1,18 @@
 package dev.tutti.replication.scheduler;
 
-import static dev.tutti.replication.scheduler.BackgroundController.MAX_SHARE;
-import static dev.tutti.replication.scheduler.BackgroundController.MIN_SHARE;
-import static dev.tutti.replication.scheduler.BackgroundController.PERIOD_NANOS;
+import static dev.tutti.replication.scheduler.BackgroundShare.MAX_SHARE;
+import static dev.tutti.replication.scheduler.BackgroundShare.PERIOD_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-class BackgroundControllerTest {
+class BackgroundShareTest {
+    private static final double MIN_SHARE = BackgroundController.MIN_PROCESSOR_SHARE;
+
     /** The monotonic clock overflows during the first period. */
     private long nowNanos = Long.MAX_VALUE - 1;
 
-    private final BackgroundController controller = new BackgroundController(nowNanos);
+    private final BackgroundShare controller = new BackgroundShare(nowNanos, MIN_SHARE, false);
     private final double initialShare = controller.getShare();
 
     @Test
