@@ -51,7 +51,7 @@ record TransactionContext(
             byte[] rows,
             ConsistencyLevel consistency,
             RequestCallback<WriteAcknowledgement> callback) {
-        var time = new RequestTime(shard().getWallMicros(), shard().getMonotonicNanos(), 0);
+        var time = new RequestTime(timeService().readMaxSharedWallMicros(), shard().getMonotonicNanos(), 0);
         writes.write(new Mutation(key, rows.clone()), time, ClockDependency.NONE, consistency, callback);
     }
 }

@@ -216,6 +216,21 @@ class ClockStepTest {
         assertThat(fixture.execute(0, QUORUM, SELECT, 0).error()).isEqualTo(ErrorCode.IS_BOOTSTRAPPING);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, -45000", "1, 45000", "3, -45000", "3, 45000"})
+    void commitsConditionalWrite(int steppedNodeCount, long stepMillis) {
+        var fixture = new Fixture(3);
+        fixture.stepClocks(steppedNodeCount, stepMillis);
+
+        for (int key = 0; key < 9; key++) {
+            fixture.requireSuccess(
+                    key % 3, QUORUM, "INSERT INTO music.pairs (key, value) VALUES (" + key + ", 1) IF NOT EXISTS", 0);
+        }
+
+        assertThat(fixture.requireSuccess(0, QUORUM, "SELECT value FROM music.pairs", 0))
+                .hasSize(9);
+    }
+
     @Test
     void keepsWriteOfTheNewTimeFromDelayedTruncate() {
         var fixture = new Fixture(3);
