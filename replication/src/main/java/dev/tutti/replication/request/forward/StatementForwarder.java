@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends each statement to a live replica of its partition. It turns to another only if the first has certainly not
- * executed the statement. Silence is an unknown outcome, which is reported once the statement's deadline has passed on
+ * executed the statement, or if that is a read. Silence is an unknown outcome, which is reported once the statement's deadline has passed on
  * every correct clock. Confined to the shard's event loop.
  */
 public final class StatementForwarder {
@@ -151,8 +151,10 @@ public final class StatementForwarder {
         private List<Endpoint> refusingReplicas = List.of();
         private String lastRefusal = "";
         private @Nullable Endpoint target;
-        /** The session over which the statement was sent, until its lateness has closed that. */
-        private @Nullable ForwardingSession session;
+        /** Null unless the statement was sent to another node. */
+private @Nullable ForwardingSession session;
+
+private boolean hasCheckedSession;
 
         Request(ForwardedStatement statement, long deadlineMicros, RequestCallback<byte[]> callback) {
             this.statement = statement;
@@ -163,7 +165,7 @@ public final class StatementForwarder {
         void dispatch() {
             id = requests.add(this);
             target = null;
-            session = null;
+            session = null; hasCheckedSession = false;
             ClusterMetadata metadata = shard.metadata().refresh();
             TableMetadata table = metadata.getTable(statement.key().tableId());
             if (table == null) {
@@ -253,18 +255,14 @@ public final class StatementForwarder {
         }
 
         void checkAge(long ageNanos) {
-            if (ageNanos >= overdueNanos && session != null) {
-                session.close();
-                var _ = session.open();
-                session = null;
-            }
+            if (ageNanos >= overdueNanos && session != null && !hasCheckedSession) { hasCheckedSession = true; session.close(); var _ = session.open(); }
             if (ageNanos >= maxWaitNanos) {
                 onFailure(new RequestFailure.TimedOut(
                         1,
                         0,
                         "replica " + requireNonNull(target).address()
                                 + ", which executes the statement, has not answered before the timeout"));
-            }
+            } else if (session != null && session.isUnresponsive() && !statement.kind().isWrite()) { tryNextReplica(ReplicaStatus.UNREACHABLE.getDescription()); }
         }
 
         private boolean isFinished() {

@@ -89,7 +89,7 @@ final class RoundEvaluation {
     }
 
     private boolean tryEvaluateRead(QueuedStatement statement, long nowSeconds, ReadResult result) {
-        if (!tryPassExpiries(statement, result, nowSeconds)) {
+        if (!tryPassClockCheck(statement, result) || !tryPassRecentExpiries(statement, result, nowSeconds)) {
             return false;
         }
         if (ExpiryGuard.hasExpiryBetween(result, nowSeconds, transactions.getSettledSeconds(time))) {
@@ -102,28 +102,35 @@ final class RoundEvaluation {
         return true;
     }
 
+    /** The round has checked the clock unless only one of its own updates has a TTL. */
+    private boolean tryPassClockCheck(QueuedStatement statement, ReadResult result) {
+        long readSeconds = reads.getCommand(statement.readIndex).nowSeconds();
+        if (isClockConfirmed || !ExpiryGuard.hasExpiryBetween(result, readSeconds, Long.MAX_VALUE)) {
+            return true;
+        }
+        queue.requeue(statement);
+        return false;
+    }
+
     /**
      * A cell counts as live until its expiry by this node's clock, and as expired once it is so by every correct clock.
      * A statement that reads it in between waits, or a later one could find it live again on another node.
      */
-    private boolean tryPassExpiries(QueuedStatement statement, ReadResult result, long nowSeconds) {
-        long readSeconds = reads.getCommand(statement.readIndex).nowSeconds();
-        if (!ExpiryGuard.hasExpiryBetween(result, readSeconds, Long.MAX_VALUE)) {
+    private boolean tryPassRecentExpiries(QueuedStatement statement, ReadResult result, long nowSeconds) {
+        if (!hasRecentExpiry(result, nowSeconds)) {
             return true;
         }
-        if (!isClockConfirmed) {
-            queue.requeue(statement);
-            return false;
-        }
-        if (ExpiryGuard.hasExpiryBetween(result, transactions.getSettledSeconds(time), nowSeconds)) {
-            long delayMicros =
-                    TimeUnit.SECONDS.toMicros(nowSeconds) + 2 * transactions.maxClockOffsetMicros() - time.wallMicros();
-            queue.postpone(
-                    statement,
-                    TimeUnit.MICROSECONDS.toNanos(Math.min(delayMicros, statement.deadlineMicros + 1 - clusterMicros)));
-            return false;
-        }
-        return true;
+        long delayMicros = TimeUnit.SECONDS.toMicros(nowSeconds) + 2 * transactions.maxClockOffsetMicros() - time.wallMicros();
+        queue.postpone(statement, TimeUnit.MICROSECONDS.toNanos(Math.min(delayMicros, statement.deadlineMicros + 1 - clusterMicros)));
+        return false;
+    }
+
+    private boolean hasRecentExpiry(ReadResult result, long nowSeconds) {
+        return ExpiryGuard.hasExpiryBetween(result, transactions.getSettledSeconds(time), nowSeconds);
+    }
+
+    private ReadResult applyRows(ReadCommand command, ReadResult result, byte[] rows) {
+        return transactions.resultBuilder().get().build(command, transactions.merger().get().mergeRowLists(result.rows(), rows));
     }
 
     private boolean tryEvaluateUpdate(QueuedStatement statement, ConditionalUpdate update, PrepareReply.Answer answer) {
@@ -135,12 +142,9 @@ final class RoundEvaluation {
                 queue.requeue(statement);
                 return false;
             }
-            current = transactions
-                    .resultBuilder()
-                    .get()
-                    .build(command, transactions.merger().get().mergeRowLists(current.rows(), proposal));
+            current = applyRows(command, current, proposal);
         }
-        if (!tryPassExpiries(statement, current, time.getSeconds())) {
+        if (!tryPassClockCheck(statement, current)) {
             return false;
         }
         ClusterMetadata metadata = transactions.shard().metadata().get();
@@ -149,7 +153,15 @@ final class RoundEvaluation {
                 reads.getAnswer(statement.overwrittenIndex).maxTimestamp());
         long maxTimestamp = time.wallMicros() + update.maxLeadMicros() + 2 * transactions.maxClockOffsetMicros();
         long timestamp = chooseTimestamp(update, Math.min(storedTimestamp, maxTimestamp), metadata);
-        switch (transactions.evaluator().evaluate(metadata, update.program(), command, current, timestamp)) {
+        var evaluation = transactions.evaluator().evaluate(metadata, update.program(), command, current, timestamp);
+        // No later statement finds a cell that the update replaces, so an expired lease is taken over at once.
+        ReadResult remaining = evaluation instanceof ConditionEvaluator.Applied(byte[] rows) && command.liveRowLimit() > 1 && hasRecentExpiry(current, time.getSeconds())
+                ? applyRows(command, current, rows)
+                : current;
+        if (!tryPassRecentExpiries(statement, remaining, time.getSeconds())) {
+            return false;
+        }
+        switch (evaluation) {
             case ConditionEvaluator.Rejected(String message) -> statement.refusal = new RequestFailure.Invalid(message);
             case ConditionEvaluator.ConditionFailed() ->
                 statement.response = new ConditionalUpdate.Response(

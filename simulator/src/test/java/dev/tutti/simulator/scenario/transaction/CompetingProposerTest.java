@@ -62,6 +62,23 @@ class CompetingProposerTest {
     }
 
     @Test
+    void returnsNoSecondReadThatOtherRoundsHaveOverlapped() {
+        paxos.hold(isOfKind(Kind.COMMIT, Kind.READ));
+        var _ = paxos.start(second, "UPDATE " + TABLE + " SET l = [9]" + ROW);
+        var read = paxos.startRead(second);
+        paxos.runUntilIdle();
+        paxos.hold(isTo(third));
+        assertThat(paxos.isApplied(paxos.startClaim(first, "a", 1))).isTrue();
+        paxos.hold(isTo(third).and(isOfKind(Kind.PREPARE)));
+        assertThat(paxos.isApplied(paxos.start(first, "UPDATE " + TABLE + " SET b = 2" + ROW + " IF a = 1"))).isTrue();
+
+        paxos.holdNothing();
+        paxos.deliver(isOfKind(Kind.READ).and(isFrom(second)).and(isTo(third)));
+
+        assertThat(paxos.getValues(read)).containsExactly(1, 2, 9);
+    }
+
+    @Test
     void keepsTheVoteOfAReplicaThatLosesItsDisk() {
         paxos.hold(involves(third).or(isOfKind(Kind.ACCEPT)));
         var earlierClaim = paxos.startClaim(first, "a", 1);

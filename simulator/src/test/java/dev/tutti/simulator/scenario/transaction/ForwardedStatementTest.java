@@ -1,5 +1,6 @@
 package dev.tutti.simulator.scenario.transaction;
 
+import static dev.tutti.simulator.scenario.transaction.PaxosScenario.isTo;
 import static dev.tutti.simulator.scenario.transaction.PaxosScenario.ROW;
 import static dev.tutti.simulator.scenario.transaction.PaxosScenario.TABLE;
 import static dev.tutti.simulator.scenario.transaction.PaxosScenario.isOfKind;
@@ -87,8 +88,31 @@ class ForwardedStatementTest {
     }
 
     @Test
+    void repeatsAReadAtTheNextReplicaIfTheFirstStopsDuringIt() {
+        paxos.hold(isOfKind(Kind.FORWARD).and(isTo(first)));
+        var read = paxos.startRead(third);
+        paxos.runUntilIdle();
+
+        first.getMachine().killProcess();
+
+        assertThat(paxos.getValues(read)).isEmpty();
+    }
+
+    @Test
+    void takesOverAnExpiredLeaseWithoutWaiting() {
+        String claim = "INSERT INTO " + TABLE + " (k, c, a) VALUES (1, 1, 1) IF NOT EXISTS USING TTL 2";
+        assertThat(paxos.isApplied(paxos.start(second, claim))).isTrue();
+
+        CompletableFuture<CqlResponse> response;
+        do {
+            response = paxos.start(second, claim);
+            assertThat(response).isDone();
+        } while (!paxos.isApplied(response));
+    }
+
+    @Test
     void servesAllContendersInFewRounds() {
-        CqlClient client = paxos.connect(second);
+        CqlClient client = paxos.connect(first);
         paxos.simulation.await(client.getLogin());
         long timestamp = paxos.scenario.getTimestamp();
         List<Integer> values =
@@ -102,9 +126,7 @@ class ForwardedStatementTest {
 
         assertThat(responses).allMatch(paxos::isApplied);
         List<Integer> row = paxos.read(third);
-        assertThat(row.subList(1, row.size()))
-                .containsExactlyInAnyOrderElementsOf(values)
-                .endsWith(row.getFirst());
+        assertThat(row.getFirst()).isEqualTo(values.getLast()); assertThat(row.subList(1, row.size())).isEqualTo(values);
         TransactionStatistics statistics = paxos.simulation
                 .await(first.call(DataNode::getStatus))
                 .getFirst()
