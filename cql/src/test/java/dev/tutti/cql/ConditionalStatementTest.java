@@ -123,6 +123,16 @@ class ConditionalStatementTest {
     }
 
     @Test
+    void refusesConditionsThatTakeTooMuchWork() {
+        client.run(CREATE_TABLE, "INSERT INTO t (k, c, b) VALUES (1, 1, 0x" + "01".repeat(400_000) + ")");
+
+        assertThat(client.getError(
+                        "UPDATE t SET v = 2 WHERE k = 1 AND c = 1 IF v = null" + " AND b != 0x".repeat(2_000)))
+                .startsWith("INVALID")
+                .contains("limit");
+    }
+
+    @Test
     void reportsATimeoutWithTheSerialLevelAndTheWriteTypeCas() {
         client.run(CREATE_TABLE);
         node.data.setFailures(_ -> Optional.of(new RequestFailure.TimedOut(2, 1, "late")));

@@ -69,8 +69,10 @@ class ListTest {
             """)
     void appliesOperation(String statement, String expectedList) {
         client.run(statement + ROW);
-
         assertThat(selectList()).isEqualTo(expectedList);
+
+        client.run("UPDATE t SET l = [1, 2, 1]" + ROW, statement + ROW + " IF EXISTS");
+        assertThat(selectList()).as("with a condition").isEqualTo(expectedList);
     }
 
     @ParameterizedTest

@@ -3,6 +3,7 @@ package dev.tutti.cql.condition;
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.data.RowKeys;
+import dev.tutti.cql.execution.EvaluationBudget;
 import dev.tutti.cql.execution.RowView;
 import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.protocol.CqlException;
@@ -101,17 +102,19 @@ public final class RowConditions {
     }
 
     /** @param view is before the first row of a result that covers all tested rows */
-    public boolean areSatisfied(RowView view, ByteWriter buffer) {
+    public boolean areSatisfied(RowView view, ByteWriter buffer, EvaluationBudget budget) {
         return view.visitRows(conditionsByRowKey, (row, exists) -> switch (row.kind) {
             case EXISTS -> exists;
             case NOT_EXISTS -> !exists;
-            case COLUMNS -> areSatisfied(row.conditions, view, buffer);
+            case COLUMNS -> areSatisfied(row.conditions, view, buffer, budget);
         });
     }
 
-    private static boolean areSatisfied(List<BoundCondition> conditions, RowView view, ByteWriter buffer) {
+    private static boolean areSatisfied(
+            List<BoundCondition> conditions, RowView view, ByteWriter buffer, EvaluationBudget budget) {
         for (BoundCondition condition : conditions) {
             view.writeValue(condition.column(), buffer.clear());
+            budget.addWork((long) buffer.length() + view.estimateSearchCost(condition.column()));
             if (!condition.isSatisfiedBy(Wire.readBytes(new ByteReader(buffer.array(), 0, buffer.length())))) {
                 return false;
             }

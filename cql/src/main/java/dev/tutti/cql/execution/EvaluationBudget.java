@@ -19,7 +19,7 @@ public final class EvaluationBudget {
     private long heldBytes;
     private long processedBytes;
 
-    EvaluationBudget(long maxRequestBytes) {
+    public EvaluationBudget(long maxRequestBytes) {
         this.maxRequestBytes = maxRequestBytes;
     }
 

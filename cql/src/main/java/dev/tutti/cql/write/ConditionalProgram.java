@@ -5,47 +5,46 @@ import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.cql.condition.RowConditions;
 import dev.tutti.cql.schema.Table;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
 
 /**
- * What a replica needs to execute a conditional request; see {@link ConditionalUpdate#program}.
+ * What a replica needs to execute a conditional request; see {@link dev.tutti.replication.request.ConditionalUpdate#program}.
  *
  * @param templateTimestamp the timestamp of rows, which the replica may raise. Deletions of rows and replaced
  *     collections have the one before it.
- * @param editsByRowKey the operations whose atoms depend on a stored list
+ * @param edits the operations whose atoms depend on a stored list, in the order of the request
  */
-record ConditionalProgram(
-        RowConditions conditions,
-        long templateTimestamp,
-        byte[] rows,
-        SortedMap<byte[], List<TimedEdit>> editsByRowKey) {
-    record TimedEdit(byte[] rowKey, ListEdit edit, long expirySeconds) {}
+record ConditionalProgram(RowConditions conditions, long templateTimestamp, byte[] rows, List<RowEdit> edits) {
+    /**
+     * An edit sees its row with the earlier operations of its own statement, as in {@link ListEdits}.
+     *
+     * @param followsEdit whether the previous edit belongs to the same statement and row
+     * @param earlierRows the statement's operations on the row before this edit, and after that previous one
+     */
+    record RowEdit(byte[] rowKey, boolean followsEdit, byte[] earlierRows, long expirySeconds, ListEdit operation) {}
 
     void writeTo(ByteWriter output) {
         conditions.writeTo(output);
         output.writeLong(templateTimestamp).writeSizedBytes(rows);
-        for (List<TimedEdit> edits : editsByRowKey.values()) {
-            for (TimedEdit timed : edits) {
-                timed.edit.writeTo(output.writeSizedBytes(timed.rowKey).writeVarLong(timed.expirySeconds));
-            }
+        for (RowEdit edit : edits) {
+            output.writeSizedBytes(edit.rowKey)
+                    .writeBoolean(edit.followsEdit)
+                    .writeSizedBytes(edit.earlierRows)
+                    .writeVarLong(edit.expirySeconds);
+            edit.operation.writeTo(output);
         }
     }
 
     static ConditionalProgram readFrom(ByteReader input, Table table) {
         var program = new ConditionalProgram(
-                RowConditions.readFrom(input, table),
-                input.readLong(),
-                input.readSizedBytes(),
-                new TreeMap<>(Arrays::compareUnsigned));
+                RowConditions.readFrom(input, table), input.readLong(), input.readSizedBytes(), new ArrayList<>(0));
         while (input.hasRemaining()) {
-            byte[] rowKey = input.readSizedBytes();
-            long expirySeconds = input.readVarLong();
-            program.editsByRowKey
-                    .computeIfAbsent(rowKey, _ -> new ArrayList<>())
-                    .add(new TimedEdit(rowKey, ListEdit.readFrom(input, table), expirySeconds));
+            program.edits.add(new RowEdit(
+                    input.readSizedBytes(),
+                    input.readBoolean(),
+                    input.readSizedBytes(),
+                    input.readVarLong(),
+                    ListEdit.readFrom(input, table)));
         }
         return program;
     }

@@ -22,11 +22,8 @@ import dev.tutti.replication.request.ForwardedStatement;
 import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -38,13 +35,15 @@ import org.jspecify.annotations.Nullable;
 final class ConditionalWrite implements RequestCallback<byte[]> {
     private static final int MAX_READ_BYTES = 16 << 20;
 
+    /** An empty row list, which is compared by identity. */
+    private static final byte[] EARLIER_EDIT = new byte[0];
+
     private final StatementAttempt attempt;
     private final ModificationPlan firstPlan;
     private final boolean isBatch;
     private final ConsistencyLevel commitConsistency;
     private final RowConditions conditions;
-    private final SortedMap<byte[], List<ConditionalProgram.TimedEdit>> editsByRowKey =
-            new TreeMap<>(Arrays::compareUnsigned);
+    private final List<ConditionalProgram.RowEdit> edits = new ArrayList<>(0);
     private @Nullable PartitionKey key;
     private boolean writesStaticRow;
     private boolean writesRegularRow;
@@ -82,10 +81,16 @@ final class ConditionalWrite implements RequestCallback<byte[]> {
         }
     }
 
-    void addListEdit(byte[] rowKey, ListEdit edit, long expirySeconds) {
-        editsByRowKey
-                .computeIfAbsent(rowKey, _ -> new ArrayList<>())
-                .add(new ConditionalProgram.TimedEdit(rowKey, edit, expirySeconds));
+    /**
+     * @param statementRows what the statement has written to the row. This replaces it by {@link #EARLIER_EDIT}, so that the
+     *     statement's next edit carries only what is new.
+     */
+    void addListEdit(byte[] rowKey, ListEdit edit, long expirySeconds, List<byte[]> statementRows) {
+        boolean followsEdit = statementRows.getFirst() == EARLIER_EDIT;
+        byte[] earlierRows = attempt.getShard().getRowMerger().mergeRowLists(statementRows);
+        edits.add(new ConditionalProgram.RowEdit(rowKey, followsEdit, earlierRows, expirySeconds, edit));
+        statementRows.clear();
+        statementRows.add(EARLIER_EDIT);
     }
 
     /** @param rows all that the statements write without reading, at timestamp */
@@ -96,7 +101,7 @@ final class ConditionalWrite implements RequestCallback<byte[]> {
         PartitionKey partition = requireNonNull(key);
         NavigableSet<byte[]> readKeys = listReadKeys();
         ByteWriter program = attempt.getShard().takeBuffer();
-        new ConditionalProgram(conditions, timestamp, rows, editsByRowKey).writeTo(program);
+        new ConditionalProgram(conditions, timestamp, rows, edits).writeTo(program);
         WriteExecution.checkByteCount(attempt, program.length());
         attempt.reserveBytes(2L * program.length());
         update = new ConditionalUpdate(
@@ -118,11 +123,11 @@ final class ConditionalWrite implements RequestCallback<byte[]> {
     }
 
     private NavigableSet<byte[]> listReadKeys() {
-        if (editsByRowKey.isEmpty()) {
+        if (edits.isEmpty()) {
             return conditions.getRegularRowKeys();
         }
         var rowKeys = new TreeSet<>(conditions.getRegularRowKeys());
-        rowKeys.addAll(editsByRowKey.keySet());
+        edits.forEach(edit -> rowKeys.add(edit.rowKey()));
         return rowKeys.tailSet(RowKeys.getStaticKey(), false);
     }
 

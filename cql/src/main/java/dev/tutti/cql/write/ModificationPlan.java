@@ -285,7 +285,7 @@ public final class ModificationPlan implements Plan {
             if (conditional != null) {
                 write.getListEdits()
                         .takeUnboundEdits()
-                        .forEach(edit -> conditional.addListEdit(rowKey, edit, cells.expirySeconds()));
+                        .forEach(edit -> conditional.addListEdit(rowKey, edit, cells.expirySeconds(), statementRows));
                 return;
             }
             write.getListEdits().bindToRow(ModificationPlan.this, key, rowKey, statementRows, atomWriter -> {

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.bytes.ByteReader;
-import dev.tutti.core.bytes.MalformedDataException;
+import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.AtomCursor;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
@@ -13,6 +13,8 @@ import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.RowListWriter;
 import dev.tutti.core.data.RowMerger;
 import dev.tutti.core.memory.Reusable;
+import dev.tutti.cql.CqlSettings;
+import dev.tutti.cql.execution.EvaluationBudget;
 import dev.tutti.cql.execution.RowView;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.schema.Column;
@@ -21,11 +23,15 @@ import dev.tutti.cql.schema.Table;
 import dev.tutti.cql.types.CollectionType;
 import dev.tutti.replication.request.ConditionEvaluator;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs the {@link ConditionalProgram}s that coordinators forward to one shard. Confined to the shard's loop. */
 public final class ProgramEvaluator implements ConditionEvaluator {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ProgramEvaluator.class);
     private static final Evaluation CONDITION_FAILED = new ConditionFailed();
 
     private final Reusable<RowView> view = new Reusable<>(RowView::new);
@@ -45,21 +51,40 @@ public final class ProgramEvaluator implements ConditionEvaluator {
         try {
             Table table = getTable(metadata, command.key().tableId());
             ConditionalProgram program = ConditionalProgram.readFrom(new ByteReader(encodedProgram), table);
+            var budget = new EvaluationBudget(CqlSettings.DEFAULTS.maxRequestBytes());
             RowView row = view.get();
             row.open(table, command, current.rows());
-            if (!program.conditions().areSatisfied(row, writer.get().output())) {
+            if (!program.conditions().areSatisfied(row, writer.get().output(), budget)) {
                 return CONDITION_FAILED;
             }
-            byte[] rows = timestamp == program.templateTimestamp()
-                    ? program.rows()
-                    : shiftTimestamps(program, table, timestamp);
-            if (program.editsByRowKey().isEmpty()) {
+            byte[] rows = shiftTimestamps(program.rows(), program.templateTimestamp(), timestamp, table);
+            if (program.edits().isEmpty()) {
                 return new Applied(rows);
             }
-            row.open(table, command, current.rows());
-            return new Applied(applyEdits(program, row, rows, timestamp));
-        } catch (CqlException | MalformedDataException exception) {
+            var rowLists = new ArrayList<>(List.of(rows));
+            byte[] statementRows = Bytes.EMPTY;
+            for (ConditionalProgram.RowEdit edit : program.edits()) {
+                statementRows = merger.get()
+                        .mergeRowLists(
+                                edit.followsEdit()
+                                        ? merger.get().mergeRowLists(statementRows, rowLists.getLast())
+                                        : Bytes.EMPTY,
+                                shiftTimestamps(edit.earlierRows(), program.templateTimestamp(), timestamp, table));
+                budget.addWork((long) current.rows().length + statementRows.length);
+                row.open(table, command, merger.get().mergeRowLists(current.rows(), statementRows));
+                rowLists.add(applyEdit(edit, row, timestamp));
+            }
+            return new Applied(merger.get().mergeRowLists(rowLists));
+        } catch (CqlException exception) {
             return new Rejected(String.valueOf(exception.getMessage()));
+        } catch (RuntimeException | StackOverflowError exception) {
+            // As with any statement, a bug in its evaluation must not stop the node.
+            LOGGER.error(
+                    "A conditional statement on tableId={} failed unexpectedly",
+                    command.key().tableId(),
+                    exception);
+            return new Rejected(
+                    "Internal error in the evaluation of a condition, so nothing was written: " + exception);
         }
     }
 
@@ -80,12 +105,15 @@ public final class ProgramEvaluator implements ConditionEvaluator {
     }
 
     /** A list's new elements take the time too, so that appends are in the order in which they were applied. */
-    private byte[] shiftTimestamps(ConditionalProgram program, Table table, long timestamp) {
-        long shift = timestamp - program.templateTimestamp();
+    private byte[] shiftTimestamps(byte[] template, long templateTimestamp, long timestamp, Table table) {
+        long shift = timestamp - templateTimestamp;
+        if (shift == 0) {
+            return template;
+        }
         RowListWriter rows = writer.get();
         rows.output().clear();
         var atom = new AtomCursor();
-        for (RowCursor row = new RowCursor().reset(program.rows()); row.next(); ) {
+        for (RowCursor row = new RowCursor().reset(template); row.next(); ) {
             rows.beginRow(row);
             for (atom.reset(row); atom.next(); ) {
                 byte[] path = atom.hasPath() ? atom.copyPath() : null;
@@ -116,23 +144,21 @@ public final class ProgramEvaluator implements ConditionEvaluator {
                 && type.kind() == CollectionType.Kind.LIST;
     }
 
-    private byte[] applyEdits(ConditionalProgram program, RowView row, byte[] otherRows, long timestamp) {
-        var rowLists = new ArrayList<>(List.of(otherRows));
+    private byte[] applyEdit(ConditionalProgram.RowEdit edit, RowView row, long timestamp) {
+        // A list that is not static is null once the view has passed the last row.
+        boolean hasRow = row.next();
+        while (hasRow && !Arrays.equals(row.copyRowKey(), edit.rowKey())) {
+            hasRow = row.next();
+        }
         RowListWriter rows = writer.get();
-        var _ = row.visitRows(program.editsByRowKey(), (edits, _) -> {
-            for (ConditionalProgram.TimedEdit timed : edits) {
-                rows.output().clear();
-                rows.beginRow(timed.rowKey());
-                timed.edit()
-                        .write(
-                                row,
-                                (columnId, path, value) -> CellOperation.CellWriter.writeCell(
-                                        rows, columnId, path, timestamp, timed.expirySeconds(), value));
-                rows.endRow();
-                rowLists.add(rows.output().toByteArray());
-            }
-            return true;
-        });
-        return merger.get().mergeRowLists(rowLists);
+        rows.output().clear();
+        rows.beginRow(edit.rowKey());
+        edit.operation()
+                .write(
+                        row,
+                        (columnId, path, value) -> CellOperation.CellWriter.writeCell(
+                                rows, columnId, path, timestamp, edit.expirySeconds(), value));
+        rows.endRow();
+        return rows.output().toByteArray();
     }
 }

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * shard's event loop.
  */
 public final class ForwardingServer {
-    private static final RequestFailure OUTDATED_PLAN =
+    public static final RequestFailure OUTDATED_PLAN =
             new RequestFailure.OutdatedPlan("the table or the roles have changed since the statement was planned");
     private static final RequestFailure UNREADY =
             new RequestFailure.NotCoordinating(ReplicaStatus.NOT_READY.getDescription());

@@ -2,6 +2,7 @@ package dev.tutti.replication.request.forward;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tutti.cluster.NodeStatus;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.time.ClusterClock;
@@ -19,6 +20,7 @@ import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
 import dev.tutti.replication.request.attempt.CoordinatorContext;
 import dev.tutti.replication.request.attempt.SequenceTable;
+import dev.tutti.replication.request.routing.CoordinatorPeer;
 import dev.tutti.replication.request.routing.Route;
 import java.util.HashMap;
 import java.util.List;
@@ -152,9 +154,9 @@ public final class StatementForwarder {
         private String lastRefusal = "";
         private @Nullable Endpoint target;
         /** Null unless the statement was sent to another node. */
-private @Nullable ForwardingSession session;
+        private @Nullable ForwardingSession session;
 
-private boolean hasCheckedSession;
+        private boolean hasCheckedSession;
 
         Request(ForwardedStatement statement, long deadlineMicros, RequestCallback<byte[]> callback) {
             this.statement = statement;
@@ -165,11 +167,12 @@ private boolean hasCheckedSession;
         void dispatch() {
             id = requests.add(this);
             target = null;
-            session = null; hasCheckedSession = false;
+            session = null;
+            hasCheckedSession = false;
             ClusterMetadata metadata = shard.metadata().refresh();
             TableMetadata table = metadata.getTable(statement.key().tableId());
             if (table == null) {
-                onFailure(requireNonNull(ForwardingServer.checkPlan(shard, statement)));
+                onFailure(ForwardingServer.OUTDATED_PLAN);
                 return;
             }
             Route route = context.routes.getRoute(
@@ -192,26 +195,35 @@ private boolean hasCheckedSession;
             }
         }
 
-        /** The token chooses where the order of the replicas starts, which spreads the partitions over them. */
+        /**
+         * The token chooses where the order of the replicas starts, which spreads the partitions over them. One that is
+         * starting or draining comes after the others, and an unresponsive one last.
+         */
         private int selectReplica(Route route, int aliveMask) {
             int firstSlot =
                     route.localSlot != Route.NO_SLOT && !statement.kind().needsCommonReplica()
                             ? route.localSlot
                             : Math.floorMod(statement.key().token(), route.peers.length);
-            int fallbackSlot = Route.NO_SLOT;
+            int notServingSlot = Route.NO_SLOT;
+            int unresponsiveSlot = Route.NO_SLOT;
             for (int index = 0; index < route.peers.length; index++) {
                 int slot = (firstSlot + index) % route.peers.length;
-                Endpoint endpoint = route.peers[slot].endpoint;
-                if ((aliveMask & (1 << slot)) == 0 || route.isIncoming(slot) || refusingReplicas.contains(endpoint)) {
+                CoordinatorPeer peer = route.peers[slot];
+                if ((aliveMask & (1 << slot)) == 0
+                        || route.isIncoming(slot)
+                        || refusingReplicas.contains(peer.endpoint)) {
                     continue;
                 }
-                if (slot == route.localSlot || !getSession(endpoint).isUnresponsive()) {
+                if (slot != route.localSlot && getSession(peer.endpoint).isUnresponsive()) {
+                    var _ = getSession(peer.endpoint).open();
+                    unresponsiveSlot = unresponsiveSlot == Route.NO_SLOT ? slot : unresponsiveSlot;
+                } else if (shard.cluster().getLiveness().getNodeStatus(peer.nodeId) == NodeStatus.SERVING) {
                     return slot;
+                } else {
+                    notServingSlot = notServingSlot == Route.NO_SLOT ? slot : notServingSlot;
                 }
-                var _ = getSession(endpoint).open();
-                fallbackSlot = fallbackSlot == Route.NO_SLOT ? slot : fallbackSlot;
             }
-            return fallbackSlot;
+            return notServingSlot == Route.NO_SLOT ? unresponsiveSlot : notServingSlot;
         }
 
         private void send(ForwardingSession targetSession) {
@@ -255,14 +267,22 @@ private boolean hasCheckedSession;
         }
 
         void checkAge(long ageNanos) {
-            if (ageNanos >= overdueNanos && session != null && !hasCheckedSession) { hasCheckedSession = true; session.close(); var _ = session.open(); }
+            if (ageNanos >= overdueNanos && session != null && !hasCheckedSession) {
+                hasCheckedSession = true;
+                session.close();
+                var _ = session.open();
+            }
             if (ageNanos >= maxWaitNanos) {
                 onFailure(new RequestFailure.TimedOut(
                         1,
                         0,
                         "replica " + requireNonNull(target).address()
                                 + ", which executes the statement, has not answered before the timeout"));
-            } else if (session != null && session.isUnresponsive() && !statement.kind().isWrite()) { tryNextReplica(ReplicaStatus.UNREACHABLE.getDescription()); }
+            } else if (session != null
+                    && session.isUnresponsive()
+                    && !statement.kind().isWrite()) {
+                tryNextReplica(ReplicaStatus.UNREACHABLE.getDescription());
+            }
         }
 
         private boolean isFinished() {

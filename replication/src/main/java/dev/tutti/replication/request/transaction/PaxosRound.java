@@ -4,6 +4,7 @@ import static dev.tutti.replication.request.RequestFailure.NotCoordinating.UNTRU
 import static java.util.Objects.requireNonNull;
 
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.time.RequestTime;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.Mutation;
@@ -15,6 +16,7 @@ import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
 import dev.tutti.replication.request.WriteAcknowledgement;
 import dev.tutti.replication.request.clock.PauseGuard;
+import dev.tutti.replication.request.forward.ForwardingServer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -75,9 +77,14 @@ final class PaxosRound implements RequestCallback<VoteRequest> {
             return;
         }
         ClusterMetadata metadata = transactions.shard().metadata().get();
+        TableMetadata table = metadata.getTable(queue.key.tableId());
+        if (table == null) {
+            refuseStatements(ForwardingServer.OUTDATED_PLAN);
+            return;
+        }
         reads = new RoundReads(
                 statements,
-                requireNonNull(metadata.getTable(queue.key.tableId())),
+                table,
                 Tokens.getRange(queue.key.token(), metadata.getRangeCount()),
                 transactions.getSettledSeconds(time));
         prepare = VoteRequest.createPrepare(transactions, queue.key, minBallot, knownCommittedBallot, reads, this);

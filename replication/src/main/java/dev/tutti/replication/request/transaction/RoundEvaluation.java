@@ -120,8 +120,11 @@ final class RoundEvaluation {
         if (!hasRecentExpiry(result, nowSeconds)) {
             return true;
         }
-        long delayMicros = TimeUnit.SECONDS.toMicros(nowSeconds) + 2 * transactions.maxClockOffsetMicros() - time.wallMicros();
-        queue.postpone(statement, TimeUnit.MICROSECONDS.toNanos(Math.min(delayMicros, statement.deadlineMicros + 1 - clusterMicros)));
+        long delayMicros =
+                TimeUnit.SECONDS.toMicros(nowSeconds) + 2 * transactions.maxClockOffsetMicros() - time.wallMicros();
+        queue.postpone(
+                statement,
+                TimeUnit.MICROSECONDS.toNanos(Math.min(delayMicros, statement.deadlineMicros + 1 - clusterMicros)));
         return false;
     }
 
@@ -130,7 +133,10 @@ final class RoundEvaluation {
     }
 
     private ReadResult applyRows(ReadCommand command, ReadResult result, byte[] rows) {
-        return transactions.resultBuilder().get().build(command, transactions.merger().get().mergeRowLists(result.rows(), rows));
+        return transactions
+                .resultBuilder()
+                .get()
+                .build(command, transactions.merger().get().mergeRowLists(result.rows(), rows));
     }
 
     private boolean tryEvaluateUpdate(QueuedStatement statement, ConditionalUpdate update, PrepareReply.Answer answer) {
@@ -155,7 +161,9 @@ final class RoundEvaluation {
         long timestamp = chooseTimestamp(update, Math.min(storedTimestamp, maxTimestamp), metadata);
         var evaluation = transactions.evaluator().evaluate(metadata, update.program(), command, current, timestamp);
         // No later statement finds a cell that the update replaces, so an expired lease is taken over at once.
-        ReadResult remaining = evaluation instanceof ConditionEvaluator.Applied(byte[] rows) && command.liveRowLimit() > 1 && hasRecentExpiry(current, time.getSeconds())
+        ReadResult remaining = evaluation instanceof ConditionEvaluator.Applied(byte[] rows)
+                        && command.liveRowLimit() > 1
+                        && hasRecentExpiry(current, time.getSeconds())
                 ? applyRows(command, current, rows)
                 : current;
         if (!tryPassRecentExpiries(statement, remaining, time.getSeconds())) {

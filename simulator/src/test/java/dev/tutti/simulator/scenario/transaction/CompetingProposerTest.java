@@ -70,7 +70,8 @@ class CompetingProposerTest {
         paxos.hold(isTo(third));
         assertThat(paxos.isApplied(paxos.startClaim(first, "a", 1))).isTrue();
         paxos.hold(isTo(third).and(isOfKind(Kind.PREPARE)));
-        assertThat(paxos.isApplied(paxos.start(first, "UPDATE " + TABLE + " SET b = 2" + ROW + " IF a = 1"))).isTrue();
+        assertThat(paxos.isApplied(paxos.start(first, "UPDATE " + TABLE + " SET b = 2" + ROW + " IF a = 1")))
+                .isTrue();
 
         paxos.holdNothing();
         paxos.deliver(isOfKind(Kind.READ).and(isFrom(second)).and(isTo(third)));

@@ -1,9 +1,9 @@
 package dev.tutti.simulator.scenario.transaction;
 
-import static dev.tutti.simulator.scenario.transaction.PaxosScenario.isTo;
 import static dev.tutti.simulator.scenario.transaction.PaxosScenario.ROW;
 import static dev.tutti.simulator.scenario.transaction.PaxosScenario.TABLE;
 import static dev.tutti.simulator.scenario.transaction.PaxosScenario.isOfKind;
+import static dev.tutti.simulator.scenario.transaction.PaxosScenario.isTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.ClusterSettings;
@@ -126,7 +126,8 @@ class ForwardedStatementTest {
 
         assertThat(responses).allMatch(paxos::isApplied);
         List<Integer> row = paxos.read(third);
-        assertThat(row.getFirst()).isEqualTo(values.getLast()); assertThat(row.subList(1, row.size())).isEqualTo(values);
+        assertThat(row.getFirst()).isEqualTo(values.getLast());
+        assertThat(row.subList(1, row.size())).isEqualTo(values);
         TransactionStatistics statistics = paxos.simulation
                 .await(first.call(DataNode::getStatus))
                 .getFirst()
