@@ -47,6 +47,10 @@ Those runs showed two gaps that the first scenarios had missed:
 | After the step back, writes got `WriteFailure` for 0.7 s | A step to the cluster clock's time ended the hold at the next tick. A node that had not yet learnt that the step was shared refuted the others | That hold lasts three ticks |
 | After a second step of -1 s, one node refused everything for 1.1 s | The step equals the allowed offset. One sample confirmed the new time, which replaced the old one, and the next sample did not. This cause is inferred: the scenario for it passed before the fix too | The old time is kept while it is clearly closer to the peers' median |
 
+With both fixes, six steps of one second caused no error, and the step back refused plain writes for 0.4 s and TTL writes for 2.4 s, all with `IsBootstrapping`.
+
+The commit of a conditional write read the stepped wall clock directly, and the replicas refuted it after a step back. It now uses the same time as other requests.
+
 ## Tests
 
 `ClockStepTest` sends requests every 10 ms through the hold and its end, and allows no error. The random runs step all clocks for up to 8 s.
