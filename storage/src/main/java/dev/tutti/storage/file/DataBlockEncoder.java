@@ -4,8 +4,11 @@ import dev.tutti.core.bytes.ByteWriter;
 
 /** Packs and compresses the data blocks of one file, each only where that is worth a reader's time. Not thread-safe. */
 final class DataBlockEncoder {
-    /** Packing must save this part of a block. */
-    private static final int MIN_PACKING_SAVING_DIVISOR = 8;
+    /** Packing must save this part of a block. A block that saves less is usually compressed too, and reads pay for both. */
+    private static final int MIN_PACKING_SAVING_DIVISOR = 3;
+
+    /** The same in a file that is written for size, as its codec shows. */
+    private static final int MIN_PACKING_SAVING_DIVISOR_WITH_ZSTD = 8;
 
     /** The attempts of one kind. After failures it skips ever more blocks, since neighbours are alike. */
     private static final class Attempts {
@@ -54,8 +57,10 @@ final class DataBlockEncoder {
     }
 
     private boolean tryPack(ByteWriter plain) {
-        boolean isPacked = packer.tryPack(plain, packed)
-                && packed.length() <= plain.length() - plain.length() / MIN_PACKING_SAVING_DIVISOR;
+        int divisor =
+                compression == Compression.ZSTD ? MIN_PACKING_SAVING_DIVISOR_WITH_ZSTD : MIN_PACKING_SAVING_DIVISOR;
+        boolean isPacked =
+                packer.tryPack(plain, packed) && packed.length() <= plain.length() - plain.length() / divisor;
         packings.recordResult(isPacked);
         return isPacked;
     }

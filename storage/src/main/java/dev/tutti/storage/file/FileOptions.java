@@ -10,8 +10,8 @@ import dev.tutti.storage.StorageSettings;
  * @param maxFilterShare the filter of partitions gets fewer bits if it would exceed this share of the data blocks' size
  */
 public record FileOptions(int blockBytes, boolean filtersRows, Compression compression, double maxFilterShare) {
-    /** The caches are about a quarter of a node's memory, so beyond this many times their size a read needs the disk. */
-    private static final int MAX_LZ4_BYTES_PER_CACHE_BYTE = 4;
+    /** The default caches are about an eighth of a node's memory, so beyond this most reads need the disk. */
+    private static final int MAX_LZ4_BYTES_PER_CACHE_BYTE = 16;
 
     /** Beyond this, indexes of 8 MB per GB would take half of their cache. */
     private static final int MAX_UNDOUBLED_BYTES_PER_INDEX_CACHE_BYTE = 64;

@@ -145,12 +145,19 @@ final class RowTemplates {
         return true;
     }
 
+    /** @param otherOffset above offset */
     private static int countSharedBytes(byte[] block, int offset, int otherOffset, int maxCount) {
         int count = 0;
+        for (; count < maxCount && otherOffset + count <= block.length - Long.BYTES; count += Long.BYTES) {
+            long difference = Bytes.getLong(block, offset + count) ^ Bytes.getLong(block, otherOffset + count);
+            if (difference != 0) {
+                return Math.min(maxCount, count + Long.numberOfLeadingZeros(difference) / Byte.SIZE);
+            }
+        }
         while (count < maxCount && block[offset + count] == block[otherOffset + count]) {
             count++;
         }
-        return count;
+        return Math.min(maxCount, count);
     }
 
     /** Sets times to the last ones of the first row, which are a good guess for the other rows. */
@@ -215,8 +222,10 @@ final class RowTemplates {
                     if (kind == PackedBlock.VARIABLE) {
                         output.writeVarInt(restLength);
                     }
-                    output.writeShortBytes(block, (int) values[nextField] + sharedLengths[own], restLength);
-                } else {
+                    if (restLength > 0) {
+                        output.writeShortBytes(block, (int) values[nextField] + sharedLengths[own], restLength);
+                    }
+                } else if (kind != HEADER) {
                     writeTimeField(block, nextField, times, output);
                 }
             }
