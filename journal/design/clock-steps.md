@@ -53,7 +53,9 @@ The commit of a conditional write read the stepped wall clock directly, and the 
 
 ## Tests
 
-`ClockStepTest` sends requests every 10 ms through the hold and its end, and allows no error. The random runs step all clocks for up to 8 s.
+`ClockStepTest` sends requests every 10 ms through the hold and its end, and allows no error. The random runs step the clocks of all serving nodes for up to 8 s.
+At first they stepped starting nodes too. Two of those began with the new time, announced it at once, and confirmed a third node's clock.
+That is the documented limit that a start ends the hold, so the checker's bound on the clock's error does not apply to it.
 
 Two scenarios expected every request to be refused after a step. `assignsNoTimestampFromAShortJump` used a client that supplies its own timestamp
 when the time is uncertain, and now sends a statement without one. The value in `WrongClockTest` now expires between the two times.

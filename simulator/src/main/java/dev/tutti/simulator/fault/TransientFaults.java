@@ -207,8 +207,8 @@ final class TransientFaults {
     }
 
     /**
-     * Makes the wall clocks of all running processes wrong by the same second to day. They are corrected before the new time
-     * has stood long enough to count as right. A restart would make it count at once, so an exit corrects a clock too.
+     * Makes the wall clocks of all serving nodes wrong by the same second to day. They are corrected before the new time
+     * has stood long enough to count as right. A start would make it count at once, so a starting node is left out, and an exit corrects a clock too.
      */
     void stepAllClocks() {
         if (hasWrongClock) {
@@ -219,7 +219,7 @@ final class TransientFaults {
         long stepMicros =
                 (random.nextBoolean() ? 1 : -1) * (long) (MIN_CLOCK_JUMP_MICROS * Math.pow(ratio, random.nextDouble()));
         var stepEnd = new CompletableFuture<Boolean>();
-        for (SimulatedNode node : cluster.listNodes(SimulatedNode::isRunning)) {
+        for (SimulatedNode node : cluster.listNodes(SimulatedNode::isServing)) {
             setClockOffset(node, stepMicros);
             var correction = new CompletableFuture<Boolean>();
             var _ = correction.thenRun(() -> setClockOffset(node, 0));
