@@ -135,6 +135,9 @@ public final class NodeStack implements AutoCloseable {
     /** Opens the client port and tells the cluster. */
     public ClientListener openClientPort(Services services, InetSocketAddress address) throws IOException {
         var listener = new ClientListener(address, configuration.client(), tls, threads, services.cql());
+        if (affinity.hasSpareProcessors()) {
+            threads.getShardThreads().useSpareProcessors();
+        }
         services.dataNode().getCluster().setLocalStatus(NodeStatus.SERVING);
         return listener;
     }

@@ -75,7 +75,6 @@ public final class NodeThreads implements AutoCloseable {
         acceptLoop.execute(() -> affinity.restrictWorker(Linux.CURRENT_THREAD));
         shardThreads = new ShardThreads(
                 shardCount,
-                affinity.hasSpareProcessors(),
                 (index, policy) -> createThread.apply("shard-" + index, policy),
                 (shard, thread) -> createLoop.apply("shard-" + shard, thread));
         // Writing on the loop's own thread saves two wake-ups per sync. Its overruns are expected.

@@ -13,8 +13,8 @@ import java.util.function.BiFunction;
 public final class ShardThreads {
     private final List<LoopThread> threads = new ArrayList<>();
     private final List<NettyEventLoop> loops = new ArrayList<>();
-    private final boolean hasSpareProcessors;
     private final ThreadCountPolicy countPolicy;
+    private volatile boolean hasSpareProcessors;
 
     /** Confined to its thread. */
     private final class ThreadState implements LoopThread.Policy {
@@ -48,18 +48,20 @@ public final class ShardThreads {
         }
     }
 
-    /** @param hasSpareProcessors see {@link ProcessorAffinity#hasSpareProcessors} */
     ShardThreads(
             int shardCount,
-            boolean hasSpareProcessors,
             BiFunction<Integer, LoopThread.Policy, LoopThread> createThread,
             BiFunction<Integer, LoopThread, NettyEventLoop> createLoop) {
-        this.hasSpareProcessors = hasSpareProcessors;
         countPolicy = new ThreadCountPolicy(shardCount, Runtime.getRuntime().availableProcessors(), System.nanoTime());
         for (int index = 0; index < shardCount; index++) {
             threads.add(createThread.apply(index, new ThreadState(index)));
             loops.add(createLoop.apply(index, threads.getFirst()));
         }
+    }
+
+    /** Lets the threads spend idle processors on latency. Call this once the warm-up no longer needs them. */
+    public void useSpareProcessors() {
+        hasSpareProcessors = true;
     }
 
     /** Returns the number of threads that run shards, or that will after their current iteration. */

@@ -44,6 +44,9 @@ final class SyntheticLoad {
 
     private static final int BATCHES_PER_METADATA_READ = 64;
 
+    /** Enough for the code that compiles a statement to leave the interpreter. */
+    private static final int INITIAL_METADATA_READ_COUNT = 24;
+
     private enum Encoding {
         INT,
         LONG,
@@ -111,9 +114,10 @@ final class SyntheticLoad {
 
     /** Sends one batch through every client, and returns the number of requests that succeeded. */
     int runBatches() throws IOException {
-        if (batchCount++ % BATCHES_PER_METADATA_READ == 0) {
+        if (batchCount < INITIAL_METADATA_READ_COUNT || batchCount % BATCHES_PER_METADATA_READ == 0) {
             readMetadata(clients.getFirst());
         }
+        batchCount++;
         // Drivers prepare their statements again after a failure, which the parser should not meet interpreted.
         Statement prepared = drawStatement();
         var _ = clients.getLast().prepare(prepared.template().formatText(prepared.table()));
@@ -132,9 +136,11 @@ final class SyntheticLoad {
         return successCount;
     }
 
-    private static void readMetadata(PipelinedClient client) throws IOException {
+    private void readMetadata(PipelinedClient client) throws IOException {
         for (String table : METADATA_TABLES) {
-            client.execute("SELECT * FROM " + table);
+            // A text that the statement cache has seen would not be compiled again.
+            client.execute("SELECT *" + " ".repeat((int) Math.min(batchCount, INITIAL_METADATA_READ_COUNT)) + " FROM "
+                    + table);
         }
         client.execute("SELECT * FROM system.peers WHERE peer = :address", "address", new byte[Integer.BYTES]);
     }
