@@ -42,6 +42,7 @@ class FormatCompatibilityTest {
     /** Only add entries. A fixture that no longer opens means that users' data no longer opens. */
     private static final Map<String, String> SHA256_BY_FILE_NAME = Map.ofEntries(
             Map.entry("052ba24f.zip", "b14dc1b689d4ce1474e7468dfaf443eb9cb66015069170b6a1299cdaf01ec36a"),
+            Map.entry("5949deb8.zip", "55eef3a0cdc7254c059a5b674358e05cf5619d4997f59156e772e9ea57ad5ea4"),
             Map.entry("shop.txt", "fb5fe900c6f31c7283b0e71f828b9ac783f3cdb5a467c7bb1b22ddaa31c308af"),
             Map.entry("1441405.zip", "3438a7dcbab82a87c88b1d54ee61e591934bfe53a55c117f877583711aba76dc"),
             Map.entry("5243a26.zip", "92b2f249d89ef0773e26f3484dbf79c83a631419996d00e1dec9f99413de8574"),
@@ -79,7 +80,8 @@ class FormatCompatibilityTest {
         "9b8fa2c.zip, 127.0.20.3, all-types.txt large-rows.txt",
         "eca781f.zip, 127.0.20.4, venues.txt",
         "b18cc03.zip, 127.0.20.5, all-types.txt large-rows.txt venues.txt",
-        "052ba24f.zip, 127.14.20.1, all-types.txt large-rows.txt venues.txt shop.txt"
+        "052ba24f.zip, 127.14.20.1, all-types.txt large-rows.txt venues.txt shop.txt",
+        "5949deb8.zip, 127.16.20.1, all-types.txt large-rows.txt venues.txt shop.txt"
     })
     void readsDataDirectoryBeforeAndAfterReshardingAndRewritingIt(String fixture, String address, String transcripts)
             throws IOException {
@@ -141,7 +143,8 @@ class FormatCompatibilityTest {
         "9b8fa2c.zip, all-types.txt large-rows.txt",
         "eca781f.zip, venues.txt",
         "b18cc03.zip, all-types.txt large-rows.txt venues.txt",
-        "052ba24f.zip, all-types.txt large-rows.txt venues.txt shop.txt"
+        "052ba24f.zip, all-types.txt large-rows.txt venues.txt shop.txt",
+        "5949deb8.zip, all-types.txt large-rows.txt venues.txt shop.txt"
     })
     void restoresSnapshot(String fixture, String transcripts) throws Exception {
         Path snapshot = extractFixture(fixture, "snapshot");
