@@ -44,7 +44,7 @@ public enum Compression {
 
     /** Saves a further 20% to 35% of text, and costs each read of a block 7 to 17 µs more. */
     ZSTD(1 << 15, 5) {
-        /** The fastest of the standard levels, since compaction competes with requests for processor time. */
+        // The fastest of the standard levels, since compaction competes with requests for processor time.
         private static final int LEVEL = 1;
 
         // A context holds native memory that no collector frees, so it must not end with a thread.
