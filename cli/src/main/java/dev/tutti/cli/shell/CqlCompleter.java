@@ -34,7 +34,7 @@ final class CqlCompleter implements Completer {
         String previousWord = line.wordIndex() == 0 ? "" : line.words().get(line.wordIndex() - 1);
         Stream<String> completions = switch (previousWord.toUpperCase(Locale.ROOT)) {
             case "" -> FIRST_KEYWORDS.stream();
-            case "CONSISTENCY" -> Stream.of("ONE", "QUORUM", "ALL");
+            case "CONSISTENCY" -> Stream.of("ONE", "QUORUM", "ALL", "SERIAL");
             case "USE", "KEYSPACE" ->
                 session.getMetadata().getKeyspaces().keySet().stream().map(CqlCompleter::formatName);
             case "FROM", "INTO", "UPDATE", "TABLE", "TRUNCATE", "COPY" ->

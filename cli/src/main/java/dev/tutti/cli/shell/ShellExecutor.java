@@ -33,7 +33,7 @@ final class ShellExecutor {
 
     private static final List<DefaultConsistencyLevel> CONSISTENCY_LEVELS = Arrays.stream(
                     DefaultConsistencyLevel.values())
-            .filter(level -> level.name().matches("(LOCAL_)?(ONE|QUORUM)|EACH_QUORUM|TWO|THREE|ALL"))
+            .filter(level -> level.name().matches("(LOCAL_)?(ONE|QUORUM|SERIAL)|EACH_QUORUM|TWO|THREE|ALL"))
             .toList();
     private static final Pattern DESCRIPTION = Pattern.compile("(?i)DESC(RIBE)?\\b");
     private static final Pattern SELECTION = Pattern.compile("(?i)SELECT\\b");

@@ -147,12 +147,12 @@ final class PartitionQueue implements RequestCallback<VoteRequest> {
     }
 
     void succeed(QueuedStatement statement, byte[] response) {
-        coordinator.release(statement);
+        coordinator.recordAnswer();
         statement.callback.onSuccess(response);
     }
 
     void fail(QueuedStatement statement, RequestFailure failure) {
-        coordinator.release(statement);
+        coordinator.recordAnswer();
         statement.callback.onFailure(failure);
     }
 

@@ -1,5 +1,9 @@
 package dev.tutti.replication.request.transaction;
 
+import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.replication.request.attempt.AdmissionQueue;
+import dev.tutti.replication.request.forward.ForwardingServer;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.tutti.cluster.metadata.ClusterMetadata;
@@ -33,10 +37,16 @@ import org.jspecify.annotations.Nullable;
  * partition. Forwarding only avoids conflicts: any replica may propose at any time. Confined to the shard's event loop.
  */
 public final class TransactionCoordinator implements ForwardedHandler {
-    private final TransactionContext transactions;
+    /** Below this size, the limit on the count of statements is the tighter one. */
+private static final int MIN_QUEUED_STATEMENT_BYTES = 2 << 10;
+
+private final TransactionContext transactions;
+/** Votes do not pass the queue of large writes, and a burst of them would overload the replicas. */
+private final AdmissionQueue<byte[]> largeStatements;
+
     private final Map<PartitionKey, PartitionQueue> queues = new HashMap<>();
     private int statementCount;
-    private long statementBytes;
+    
 
     public TransactionCoordinator(
             CoordinatorContext context,
@@ -57,6 +67,7 @@ public final class TransactionCoordinator implements ForwardedHandler {
                 new TransactionCounters(),
                 new Reusable<>(RowMerger::new),
                 new Reusable<>(ReadResultBuilder::new));
+largeStatements = new AdmissionQueue<>(context.shard.loop(), context.settings.getMaxStartedBytes(), context.settings.timeout());
     }
 
     /** Starts to serve statements and votes, and to settle the ballots that stay open. */
@@ -74,20 +85,25 @@ public final class TransactionCoordinator implements ForwardedHandler {
 
     @Override
     public void execute(ForwardedStatement forwarded, long deadlineMicros, RequestCallback<byte[]> callback) {
-        var statement = new QueuedStatement(forwarded, deadlineMicros, callback);
         RequestSettings settings = transactions.context().settings;
-        RequestFailure refusal =
-                statementCount >= settings.maxInFlightCount() || statementBytes >= settings.maxInFlightBytes()
-                        ? new RequestFailure.Overloaded("the replica has " + statementCount
-                                + " conditional statements of " + statementBytes + " bytes waiting")
-                        : checkCommitConsistency(statement);
-        if (refusal != null) {
-            callback.onFailure(refusal);
-            return;
+        if (statementCount >= settings.maxInFlightCount() || largeStatements.getWaitingWeight() >= settings.maxInFlightBytes()) {
+            callback.onFailure(new RequestFailure.Overloaded("the replica has " + statementCount + " conditional statements in progress, and "
+                    + largeStatements.getWaitingWeight() + " bytes of them waiting"));
+        } else if (forwarded.body().length < MIN_QUEUED_STATEMENT_BYTES) {
+            admit(new QueuedStatement(forwarded, deadlineMicros, callback));
+        } else {
+            largeStatements.add(forwarded.body().length, callback, admitted -> admit(new QueuedStatement(forwarded, deadlineMicros, admitted)));
         }
-        statementCount++;
-        statementBytes += forwarded.body().length;
-        enqueue(statement);
+    }
+
+    private void admit(QueuedStatement statement) {
+        RequestFailure refusal = checkCommitConsistency(statement);
+        if (refusal == null) {
+            statementCount++;
+            enqueue(statement);
+        } else {
+            statement.callback.onFailure(refusal);
+        }
     }
 
     /** Refuses an update before it is proposed if too few replicas are alive to acknowledge its commit. */
@@ -99,8 +115,9 @@ public final class TransactionCoordinator implements ForwardedHandler {
         CoordinatorContext context = transactions.context();
         ClusterMetadata metadata = context.shard.metadata().get();
         PartitionKey key = statement.statement.key();
-        Route route = context.routes.getRoute(
-                requireNonNull(metadata.getTable(key.tableId())).keyspaceId(),
+        TableMetadata table = metadata.getTable(key.tableId());
+if (table == null) { return ForwardingServer.OUTDATED_PLAN; }
+Route route = context.routes.getRoute(table.keyspaceId(),
                 Tokens.getRange(key.token(), metadata.getRangeCount()));
         return route.checkAvailability(consistency, context.peerHealth.findAliveMask(route));
     }
@@ -115,10 +132,7 @@ public final class TransactionCoordinator implements ForwardedHandler {
         queue.add(statement);
     }
 
-    void release(QueuedStatement statement) {
-        statementCount--;
-        statementBytes -= statement.statement.body().length;
-    }
+    void recordAnswer() { statementCount--; }
 
     void removeQueue(PartitionQueue queue) {
         queues.remove(queue.key, queue);
