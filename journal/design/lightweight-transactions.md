@@ -56,7 +56,29 @@ An update that replaces the expired cells needs no wait, since no later statemen
 
 ## Measurements
 
-With three nodes and the client on three hyperthreads of a busy machine, one key with 32 contenders gave 11,700 answers/s, without a timeout.
+Three nodes and `tutti bench conditional` shared three virtual processors of a machine whose other 29 were saturated. That is under half of the
+target's hardware, so these single runs are only leads. No answer was wrong.
+
+| Load | Answers/s | Server CPU per answer, all nodes | Latency |
+|---|---|---|---|
+| One key, 32 contenders | 11,100 to 12,400, without a timeout | 114 to 129 µs | p50 2.4 ms, p99 5.7 ms |
+| 300,000 keys, saturated | 11,400 to 15,300 | 161 to 218 µs | |
+| 10,000 keys, saturated | 16,400 | 132 µs | |
+| 300,000 keys, offered 4,000/s | 4,000 | | p50 7.8 ms, p99 25 ms |
+| One request at a time | 380 | | p50 2.5 ms; a plain write takes 0.9 ms |
+| Plain writes, saturated | 75,000 to 94,000 | 19 to 23 µs | |
+
+**The target for many keys is not confirmed.** It allows 150 µs per answer. An update is four logged writes and two reads at each replica, which puts the floor at about 100 µs.
+The profile is flat: storage takes 24%, the log 19%, sockets 15%, the acceptor 8%, the proposer 7%, and CQL with the conditions 5%.
+On one processor, a node's compiler needs over a minute to finish, and the first windows have a third of the rate.
+
+The first profile had 3% in the search for open ballots, under a healthy load. A marker had overtaken the accept that waited behind a promise at the slowest replica,
+which then took that ballot for open and settled it. The acceptor now remembers the marker while votes wait. That run also had one `WriteTimeout`, among cold nodes at saturation; its cause is not known.
+
+A node that drained under 2,000 operations/s caused no error.
+
+Not built, since each is a few percent and below this machine's noise: prefetching the partitions of a batch of votes, a marker without a response,
+and keeping ballot rows out of the partition cache. Sending the next prepare with the commit was not needed for one key.
 
 ## Tests
 

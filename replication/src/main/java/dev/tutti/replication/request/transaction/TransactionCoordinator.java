@@ -1,12 +1,7 @@
 package dev.tutti.replication.request.transaction;
 
-import dev.tutti.cluster.metadata.TableMetadata;
-import dev.tutti.replication.request.attempt.AdmissionQueue;
-import dev.tutti.replication.request.forward.ForwardingServer;
-
-import static java.util.Objects.requireNonNull;
-
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadResultBuilder;
 import dev.tutti.core.data.RowMerger;
@@ -21,9 +16,11 @@ import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
 import dev.tutti.replication.request.RequestSettings;
 import dev.tutti.replication.request.TransactionStatistics;
+import dev.tutti.replication.request.attempt.AdmissionQueue;
 import dev.tutti.replication.request.attempt.CoordinatorContext;
 import dev.tutti.replication.request.clock.HybridLogicalClock;
 import dev.tutti.replication.request.forward.ForwardedHandler;
+import dev.tutti.replication.request.forward.ForwardingServer;
 import dev.tutti.replication.request.forward.StatementForwarder;
 import dev.tutti.replication.request.read.ReadCoordinator;
 import dev.tutti.replication.request.routing.Route;
@@ -38,15 +35,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TransactionCoordinator implements ForwardedHandler {
     /** Below this size, the limit on the count of statements is the tighter one. */
-private static final int MIN_QUEUED_STATEMENT_BYTES = 2 << 10;
+    private static final int MIN_QUEUED_STATEMENT_BYTES = 2 << 10;
 
-private final TransactionContext transactions;
-/** Votes do not pass the queue of large writes, and a burst of them would overload the replicas. */
-private final AdmissionQueue<byte[]> largeStatements;
+    private final TransactionContext transactions;
+    /** Votes do not pass the queue of large writes, and a burst of them would overload the replicas. */
+    private final AdmissionQueue<byte[]> largeStatements;
 
     private final Map<PartitionKey, PartitionQueue> queues = new HashMap<>();
     private int statementCount;
-    
 
     public TransactionCoordinator(
             CoordinatorContext context,
@@ -67,7 +63,8 @@ private final AdmissionQueue<byte[]> largeStatements;
                 new TransactionCounters(),
                 new Reusable<>(RowMerger::new),
                 new Reusable<>(ReadResultBuilder::new));
-largeStatements = new AdmissionQueue<>(context.shard.loop(), context.settings.getMaxStartedBytes(), context.settings.timeout());
+        largeStatements = new AdmissionQueue<>(
+                context.shard.loop(), context.settings.getMaxStartedBytes(), context.settings.timeout());
     }
 
     /** Starts to serve statements and votes, and to settle the ballots that stay open. */
@@ -86,13 +83,18 @@ largeStatements = new AdmissionQueue<>(context.shard.loop(), context.settings.ge
     @Override
     public void execute(ForwardedStatement forwarded, long deadlineMicros, RequestCallback<byte[]> callback) {
         RequestSettings settings = transactions.context().settings;
-        if (statementCount >= settings.maxInFlightCount() || largeStatements.getWaitingWeight() >= settings.maxInFlightBytes()) {
-            callback.onFailure(new RequestFailure.Overloaded("the replica has " + statementCount + " conditional statements in progress, and "
-                    + largeStatements.getWaitingWeight() + " bytes of them waiting"));
+        if (statementCount >= settings.maxInFlightCount()
+                || largeStatements.getWaitingWeight() >= settings.maxInFlightBytes()) {
+            callback.onFailure(new RequestFailure.Overloaded(
+                    "the replica has " + statementCount + " conditional statements in progress, and "
+                            + largeStatements.getWaitingWeight() + " bytes of them waiting"));
         } else if (forwarded.body().length < MIN_QUEUED_STATEMENT_BYTES) {
             admit(new QueuedStatement(forwarded, deadlineMicros, callback));
         } else {
-            largeStatements.add(forwarded.body().length, callback, admitted -> admit(new QueuedStatement(forwarded, deadlineMicros, admitted)));
+            largeStatements.add(
+                    forwarded.body().length,
+                    callback,
+                    admitted -> admit(new QueuedStatement(forwarded, deadlineMicros, admitted)));
         }
     }
 
@@ -116,9 +118,11 @@ largeStatements = new AdmissionQueue<>(context.shard.loop(), context.settings.ge
         ClusterMetadata metadata = context.shard.metadata().get();
         PartitionKey key = statement.statement.key();
         TableMetadata table = metadata.getTable(key.tableId());
-if (table == null) { return ForwardingServer.OUTDATED_PLAN; }
-Route route = context.routes.getRoute(table.keyspaceId(),
-                Tokens.getRange(key.token(), metadata.getRangeCount()));
+        if (table == null) {
+            return ForwardingServer.OUTDATED_PLAN;
+        }
+        Route route =
+                context.routes.getRoute(table.keyspaceId(), Tokens.getRange(key.token(), metadata.getRangeCount()));
         return route.checkAvailability(consistency, context.peerHealth.findAliveMask(route));
     }
 
@@ -132,7 +136,9 @@ Route route = context.routes.getRoute(table.keyspaceId(),
         queue.add(statement);
     }
 
-    void recordAnswer() { statementCount--; }
+    void recordAnswer() {
+        statementCount--;
+    }
 
     void removeQueue(PartitionQueue queue) {
         queues.remove(queue.key, queue);
