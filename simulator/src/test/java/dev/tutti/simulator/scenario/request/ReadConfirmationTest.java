@@ -183,6 +183,23 @@ class ReadConfirmationTest {
         assertThat(scenario.simulation.await(response)).extracting(Atom::value).containsExactly(1, 2);
     }
 
+    /** The second replica confirms the coordinator's slow read, and the hedge goes to a replica that lacks the write. */
+    @Test
+    void confirmationCompletesNoQuorumOfStaleHedge() {
+        SimulatedNode coordinator = scenario.getNode(0);
+        SimulatedNode stale = getPeer(coordinator, 1);
+        dropMessages(isRoundWith(stale)
+                .or(message -> message.type() == MessageType.WRITE_REQUEST && isTo(message, stale)));
+        scenario.write(getPeer(coordinator, 0), QUORUM, key, scenario.createValue(0, 1));
+        scenario.simulation.runFor(REPAIR_TIME);
+        scenario.flush(coordinator);
+        coordinator.getMachine().getDisk().setCacheMissProbability(1);
+        coordinator.getProcess().stallDisk(TimeUnit.SECONDS.toNanos(10));
+
+        assertThat(readValues(coordinator, QUORUM)).containsExactly(1);
+        assertThat(countOutcome(coordinator, ConfirmationOutcome.SECOND_REQUEST)).isOne();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void takesRowsFromAnotherReplicaIfSourceIsSlowOrFails(boolean isSlow) {
