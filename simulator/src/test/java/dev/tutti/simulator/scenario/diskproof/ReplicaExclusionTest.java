@@ -1,5 +1,6 @@
 package dev.tutti.simulator.scenario.diskproof;
 
+import dev.tutti.replication.request.ConfirmationOutcome;
 import static dev.tutti.replication.request.ConsistencyLevel.ALL;
 import static dev.tutti.replication.request.ConsistencyLevel.ONE;
 import static dev.tutti.replication.request.ConsistencyLevel.QUORUM;
@@ -118,6 +119,25 @@ class ReplicaExclusionTest {
         rack.forEach(SimulatedNode::start);
         scenario.converge();
         replicas.forEach(node -> assertThat(scenario.getCopy(node, key)).containsExactly(1, 2, 3));
+    }
+
+    @Test
+    void replacementAndSurvivorConfirmReadsOfEachOther() {
+        scenario.writeToAll(key, scenario.createValue(0, 1));
+        stopRack();
+        restarted.getMachine().losePower();
+        restarted.getMachine().getDisk().erase();
+        restarted.setReplacedAddress(restarted.getAddress());
+        restarted.start();
+        waitUntilVoting(restarted);
+        scenario.write(survivor, QUORUM, key, scenario.createValue(1, 2));
+        scenario.simulation.runFor(SETTLING_TIME);
+
+        for (SimulatedNode coordinator : List.of(restarted, survivor)) {
+            assertThat(readValues(coordinator, QUORUM)).containsExactly(1, 2);
+            assertThat(coordinator.getDataNode().getRequestStatistics(0).confirmationCounts())
+                    .containsEntry(ConfirmationOutcome.CONFIRMED, 1L);
+        }
     }
 
     @Test
