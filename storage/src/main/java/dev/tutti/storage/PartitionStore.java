@@ -38,6 +38,9 @@ public interface PartitionStore {
     /** Announces the partitions that are read next, so that their memory is loaded in parallel. */
     void prefetch(List<PartitionKey> keys);
 
+    /** The part of {@link #prefetch} that serves {@link #getMaxHlcTime}. */
+    void prefetchMaxHlcTimes(List<PartitionKey> keys);
+
     /**
      * Returns, from memory, an upper bound of the HLC times of the atoms that {@link #read} sees now. It is
      * {@link Long#MAX_VALUE} if the read would be refused.

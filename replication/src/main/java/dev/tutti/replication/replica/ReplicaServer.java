@@ -55,6 +55,10 @@ public final class ReplicaServer {
     private final ShardContext shard;
     private final Replica replica;
     private final ReadBatcher readBatcher;
+
+    /** For the reads that will probably need no rows. */
+    private final ReadBatcher confirmationBatcher;
+
     private final CoordinatorTimestamps coordinatorTimestamps;
     private final ByteWriter message = new ByteWriter();
     private int waitingCount;
@@ -67,6 +71,7 @@ public final class ReplicaServer {
         this.replica = replica;
         coordinatorTimestamps = shard.cluster().getSchemaChanges().createCoordinatorTimestamps();
         readBatcher = new ReadBatcher(shard.loop(), shard.storage()::prefetch);
+        confirmationBatcher = new ReadBatcher(shard.loop(), shard.storage()::prefetchMaxHlcTimes);
     }
 
     public void start() {
@@ -143,6 +148,8 @@ public final class ReplicaServer {
         var read = new QueuedRead(fence, request, responder);
         if (mustAwaitEpoch(fence, request.command().key(), sender)) {
             runAfterFetch(fence, responder, read);
+        } else if (request.hasFlag(ReplicaRead.MAY_CONFIRM)) {
+            confirmationBatcher.add(request.command().key(), read);
         } else {
             readBatcher.add(request.command().key(), read);
         }

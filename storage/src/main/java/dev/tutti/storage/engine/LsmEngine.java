@@ -314,6 +314,11 @@ public final class LsmEngine implements StorageEngine {
     @Override
     public void prefetch(List<PartitionKey> keys) {
         reads.getCache().prefetchRows(keys);
+        prefetchMaxHlcTimes(keys);
+    }
+
+    @Override
+    public void prefetchMaxHlcTimes(List<PartitionKey> keys) {
         maxHlcTimes.prefetch(keys);
     }
 
