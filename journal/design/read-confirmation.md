@@ -56,6 +56,42 @@ until its audit. But a snapshot passes the false complete HLC time to new replic
 resharded and inherited. The metadata already records every accepted loss until `tutti clear-data-loss`, so that record now
 stops all confirmations. It costs a second disk read everywhere until the operator has dealt with the loss.
 
+## Measurements
+
+Three nodes with one CPU and 600 MiB each, 760 MB of aged `zolt` files per node, uniform keys, QUORUM, and a client on the
+same three CPUs. The builds alternated three times on copies of the same files. The new one is commit 5ae1077f, before
+io_uring and the new file format. The first runs offered 4,000 operations/s, which overloaded both builds, and the later ones
+2,000. No answer was wrong.
+
+| Replica reads that waited for the disk, per client read | 052ba24f | With confirmations | Share |
+|---|---|---|---|
+| Healthy | 1.91, 1.72 (overloaded), 1.91 | 0.95, 0.95, 0.95 | 50% |
+| One node down | 1.83, 1.97, 1.75 | 0.94, 0.94, 0.93 | 51% |
+| The 10 s after its return | 2.02, 1.97 | 0.97, 0.98 | 49% |
+
+98.5 to 98.8% of the reads were confirmed, 0.8% sampled, and 0.4% had a recent write. Each series lost one sample of the
+return, because the load ended first. Data and index blocks per read fell less: from 2.8-3.3 to 1.5-1.6 healthy, and from 2.3-2.5 to 1.4-1.5
+with a node down, which is 60%. These runs began with cold index caches, whose loads do not halve. With the files in the page
+cache, both builds read 1.12 blocks per replica read. Latency and CPU at this size say nothing, since the JIT compiler shared the CPU.
+
+With two replicas on three nodes and a client that is not token-aware, 98% of the reads were confirmed, without a second request.
+
+In memory, a patched build switched confirmations on and off every 250 ms at saturation. Each figure is one period of 20 s.
+Phases of 5 s had given only noise of ±20%.
+
+| Server CPU per operation, with confirmations | Periods |
+|---|---|
+| Uniform keys, 10% writes | −4.0, −4.6, −0.4, −5.0% |
+| Zipf keys, 27% writes | +4.3, −0.8, +3.8% |
+
+A cost model in which every read was confirmed had promised 13%. Under Zipf only a quarter of the reads are confirmed, and the others
+paid for a summary. A partition with an atom above the closed timestamp now gets a constant summary, without a look at its range.
+The table's upkeep, which both sides of that comparison paid, is 0.8% of a shard's CPU in a profile. The same profile has no
+single large cost in the read path: the largest are the prefetch of cached rows (6%), building results (7%) and hashing them (2%).
+
+In the simulator, about 115 reads per seed are confirmed, an eighth of all checked reads. Without one of the two directions of the
+proof, or one source of the greatest HLC time, a run fails within 30 seeds.
+
 ## Wrong guesses
 
 - The two import tokens of a pair were first combined by a sum, which is enough for random tokens. Tokens became counters in

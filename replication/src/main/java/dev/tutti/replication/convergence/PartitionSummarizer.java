@@ -37,6 +37,12 @@ public final class PartitionSummarizer {
 
     /** Describes what a read of storage in the current task sees. The replica of the range must be readable. */
     public PartitionSummary summarizePartition(int keyspaceId, int range, PartitionKey key) {
+        long maxHlcTime = context.storage().getMaxHlcTime(key);
+        long closedTimestamp = closedTimestampPublisher.getDurableClosedTimestamp();
+        // No bound has passed the closed timestamp yet, so a hot partition is spared the cache misses below.
+        if (maxHlcTime > closedTimestamp) {
+            return maxHlcTime == Long.MAX_VALUE ? PartitionSummary.UNKNOWN : PartitionSummary.RECENTLY_WRITTEN;
+        }
         RangeReplica replica = table.getReplica(keyspaceId, range);
         // An override counts a copy as complete although it may lack rows, which only an audit then restores.
         if (replica == null
@@ -45,10 +51,9 @@ public final class PartitionSummarizer {
             return PartitionSummary.UNKNOWN;
         }
         long completeHlcTime = replica.getCompleteHlcTime();
-        boolean isStalled =
-                closedTimestampPublisher.getDurableClosedTimestamp() - completeHlcTime > stallThresholdMicros;
+        boolean isStalled = closedTimestamp - completeHlcTime > stallThresholdMicros;
         return new PartitionSummary(
-                context.storage().getMaxHlcTime(key),
+                maxHlcTime,
                 completeHlcTime,
                 isStalled ? collectPairBounds(replica.getLinks(), completeHlcTime) : PartitionSummary.NO_PAIR_BOUNDS);
     }

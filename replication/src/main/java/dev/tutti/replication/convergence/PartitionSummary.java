@@ -22,6 +22,10 @@ public record PartitionSummary(long maxHlcTime, long completeHlcTime, long[] pai
     public static final PartitionSummary UNKNOWN =
             new PartitionSummary(Long.MAX_VALUE, Convergence.NO_WATERMARK, NO_PAIR_BOUNDS);
 
+    /** The summary of a copy with an atom above the closed timestamp. It proves nothing either. */
+    static final PartitionSummary RECENTLY_WRITTEN =
+            new PartitionSummary(Long.MAX_VALUE - 1, Convergence.NO_WATERMARK, NO_PAIR_BOUNDS);
+
     /** Returns whether a pull in either direction between this copy and that of another replica would send nothing. */
     public boolean provesEquality(PartitionSummary other) {
         return other.maxHlcTime <= findBound(other) && maxHlcTime <= other.findBound(this);

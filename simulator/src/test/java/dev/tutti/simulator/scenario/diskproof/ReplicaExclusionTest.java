@@ -1,6 +1,5 @@
 package dev.tutti.simulator.scenario.diskproof;
 
-import dev.tutti.replication.request.ConfirmationOutcome;
 import static dev.tutti.replication.request.ConsistencyLevel.ALL;
 import static dev.tutti.replication.request.ConsistencyLevel.ONE;
 import static dev.tutti.replication.request.ConsistencyLevel.QUORUM;
@@ -12,6 +11,7 @@ import dev.tutti.core.data.Tokens;
 import dev.tutti.core.runtime.MessageType;
 import dev.tutti.replication.DiskOverride;
 import dev.tutti.replication.convergence.recovery.ReplicaEligibility;
+import dev.tutti.replication.request.ConfirmationOutcome;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.simulator.Layouts;
 import dev.tutti.simulator.cluster.ClusterLayout;

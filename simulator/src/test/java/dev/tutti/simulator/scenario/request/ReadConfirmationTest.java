@@ -188,8 +188,8 @@ class ReadConfirmationTest {
     void confirmationCompletesNoQuorumOfStaleHedge() {
         SimulatedNode coordinator = scenario.getNode(0);
         SimulatedNode stale = getPeer(coordinator, 1);
-        dropMessages(isRoundWith(stale)
-                .or(message -> message.type() == MessageType.WRITE_REQUEST && isTo(message, stale)));
+        dropMessages(
+                isRoundWith(stale).or(message -> message.type() == MessageType.WRITE_REQUEST && isTo(message, stale)));
         scenario.write(getPeer(coordinator, 0), QUORUM, key, scenario.createValue(0, 1));
         scenario.simulation.runFor(REPAIR_TIME);
         scenario.flush(coordinator);
@@ -197,7 +197,8 @@ class ReadConfirmationTest {
         coordinator.getProcess().stallDisk(TimeUnit.SECONDS.toNanos(10));
 
         assertThat(readValues(coordinator, QUORUM)).containsExactly(1);
-        assertThat(countOutcome(coordinator, ConfirmationOutcome.SECOND_REQUEST)).isOne();
+        assertThat(countOutcome(coordinator, ConfirmationOutcome.SECOND_REQUEST))
+                .isOne();
     }
 
     @ParameterizedTest
