@@ -112,6 +112,30 @@ func checkConditionalStatements(session *gocql.Session) {
 	}
 }
 
+func checkCountersAndLists(session *gocql.Session) {
+	requireSuccess(session.Query("CREATE TABLE golang.plays (id int PRIMARY KEY, n counter)").Exec())
+	requireSuccess(session.Query("CREATE TABLE golang.queues (id int PRIMARY KEY, tracks list<text>, device device)").Exec())
+	batch := session.NewBatch(gocql.CounterBatch)
+	batch.Query("UPDATE golang.plays SET n = n + ? WHERE id = 1", 5)
+	batch.Query("UPDATE golang.plays SET n = n - ? WHERE id = 1", 2)
+	requireSuccess(session.ExecuteBatch(batch))
+	timestamp := time.Now().UnixMicro()
+	for attempt := 0; attempt < nodeCount; attempt++ {
+		requireSuccess(session.Query("UPDATE golang.queues SET tracks = tracks + ? WHERE id = 1", []string{"a", "b"}).
+			WithTimestamp(timestamp).Exec())
+	}
+	requireSuccess(session.Query("UPDATE golang.queues SET tracks[?] = ?, device.volume = ? WHERE id = 1", 1, "c", 7).Exec())
+
+	var count int64
+	var tracks []string
+	var device map[string]interface{}
+	requireSuccess(session.Query("SELECT n FROM golang.plays WHERE id = 1").Scan(&count))
+	requireSuccess(session.Query("SELECT tracks, device FROM golang.queues WHERE id = 1").Scan(&tracks, &device))
+	if count != 3 || !reflect.DeepEqual(tracks, []string{"a", "c"}) || device["volume"] != 7 {
+		log.Panicf("expected n=3, tracks=[a c] and volume=7, found %d, %v and %v", count, tracks, device)
+	}
+}
+
 func main() {
 	cluster := gocql.NewCluster(os.Args[1])
 	// The defaults of 600 ms would test the speed of nodes that have just started.
@@ -141,6 +165,7 @@ func main() {
 	}
 
 	checkUserType(session)
+	checkCountersAndLists(session)
 	checkConditionalStatements(session)
 
 	controlNodes("kill", "1")

@@ -69,6 +69,25 @@ async function checkConditionalStatements() {
   assert.equal(rows.first().owner, 3);
 }
 
+async function checkCountersAndLists() {
+  await client.execute('CREATE TABLE node.plays (id int PRIMARY KEY, n counter)');
+  await client.execute('CREATE TABLE node.queues (id int PRIMARY KEY, tracks list<text>, device device)');
+  const options = { prepare: true, consistency: cassandra.types.consistencies.quorum };
+  const increment = { query: 'UPDATE node.plays SET n = n + ? WHERE id = 1', params: [2] };
+  await client.batch([increment, increment], { ...options, counter: true });
+  await Promise.all(tracks.flatMap(() => [
+    client.execute(increment.query, increment.params, options),
+    client.execute('UPDATE node.queues SET tracks = tracks + ? WHERE id = 1', [['a']], options),
+  ]));
+  await client.execute('UPDATE node.queues SET tracks[?] = ?, device.volume = ? WHERE id = 1', [0, 'b', 7], options);
+
+  const plays = await client.execute('SELECT n FROM node.plays WHERE id = 1', [], options);
+  assert.equal(plays.first().n.toNumber(), 2 * (2 + ROW_COUNT));
+  const queues = await client.execute('SELECT tracks, device FROM node.queues WHERE id = 1', [], options);
+  assert.deepEqual(queues.first().tracks, ['b', ...Array(ROW_COUNT - 1).fill('a')]);
+  assert.deepEqual(queues.first().device, { name: null, volume: 7 });
+}
+
 try {
   await client.connect();
   assert.deepEqual(client.hosts.values().map((host) => host.rack).sort(), ['rack1', 'rack2', 'rack3']);
@@ -87,6 +106,7 @@ try {
   );
   await assertPagedTitles();
   await checkUserType();
+  await checkCountersAndLists();
   await checkConditionalStatements();
 
   await controlFirstNode('kill');

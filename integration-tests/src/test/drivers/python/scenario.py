@@ -1,5 +1,6 @@
 """Usage: scenario.py HOST LAUNCHER CLUSTER_DIRECTORY, where HOST is node 1 of a local cluster."""
 
+import os
 import subprocess
 import sys
 import time
@@ -7,7 +8,9 @@ from typing import Any, Callable
 
 from cassandra import ConsistencyLevel, DriverException
 from cassandra.cluster import Cluster
-from cassandra.query import BatchStatement
+from cassandra.cqlengine import columns, connection, management, models, usertype
+from cassandra.cqlengine.query import BatchQuery, BatchType
+from cassandra.query import BatchStatement, dict_factory
 
 ROW_COUNT = 25
 TIMEOUT_SECONDS = 180
@@ -71,6 +74,52 @@ def check_conditional_statements(session: Any) -> None:
     assert session.execute(select).one().owner == 3
 
 
+class Speaker(usertype.UserType):  # type: ignore[misc]
+    name = columns.Text()
+    volume = columns.Integer()
+
+
+class Queue(models.Model):  # type: ignore[misc]
+    __keyspace__ = "python"
+    id = columns.Integer(primary_key=True)
+    tracks = columns.List(columns.Text)
+    speaker = columns.UserDefinedType(Speaker)
+
+
+class PlayCount(models.Model):  # type: ignore[misc]
+    __keyspace__ = "python"
+    track = columns.Text(primary_key=True)
+    plays = columns.Counter()
+
+
+def check_object_mapper(cluster: Any) -> None:
+    """The mapper turns changes of its objects into appends, prepends and increments."""
+    os.environ["CQLENG_ALLOW_SCHEMA_MANAGEMENT"] = "1"
+    session = cluster.connect()
+    session.row_factory = dict_factory
+    session.default_consistency_level = ConsistencyLevel.QUORUM
+    connection.register_connection("mapper", session=session, default=True)
+    for model in [Queue, PlayCount] * 2:
+        management.sync_table(model)
+
+    queue = Queue.create(id=1, tracks=["b"], speaker=Speaker(name="car", volume=7))
+    queue.tracks = ["a", "b", "c"]
+    queue.save()
+    Queue.objects(id=1).update(tracks__append=["c"])
+    stored = Queue.get(id=1)
+    assert (stored.tracks, stored.speaker.volume) == (["a", "b", "c", "c"], 7)
+
+    PlayCount(track="a").update(plays=5)
+    count = PlayCount.get(track="a")
+    count.plays -= 2
+    with BatchQuery(batch_type=BatchType.Counter) as batch:
+        count.batch(batch).save()
+    assert PlayCount.get(track="a").plays == 3
+    PlayCount.get(track="a").delete()
+    PlayCount(track="a").update(plays=1)
+    assert PlayCount.get(track="a").plays == 1
+
+
 def run_scenario(cluster: Any) -> None:
     session = cluster.connect()
     hosts = {host.rack: host for host in cluster.metadata.all_hosts()}
@@ -91,6 +140,7 @@ def run_scenario(cluster: Any) -> None:
     select.fetch_size = 10
     assert_paged_titles(session, select)
     check_user_type(cluster, session)
+    check_object_mapper(cluster)
     check_conditional_statements(session)
 
     control_first_node("kill")

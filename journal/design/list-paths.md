@@ -1,0 +1,37 @@
+# The paths of list elements
+
+## Problem
+
+A frozen list is written whole, so of 300 concurrent appends to a playlist 112 survived. A list that is not frozen needs a cell per
+element, and a path that orders it. Cassandra draws a time-based UUID at the coordinator. A driver's retry therefore appends again,
+and `SET l = [1, 2]` twice at one timestamp gives four elements.
+
+## Options
+
+| Path | Result |
+|---|---|
+| A UUID from the coordinator | Retries duplicate |
+| (write timestamp, position) | Two appends of one microsecond overwrite each other. An application that writes everything with one `USING TIMESTAMP` loses its order |
+| (request timestamp, position of the element, hash of the request) | The first design. A replacement that is repeated with `USING TIMESTAMP` has another request timestamp, and still duplicates. Two requests of one microsecond interleave their elements |
+| (section, request timestamp, position of the operation, hash of its elements, index) | **Chosen** |
+
+A replacement has a section of its own between the prepends and the appends, and no time. Its tombstone already removes what
+preceded it, so its elements need no order among requests. Repeating it gives the same paths, and no later append can sort before it,
+whatever the clocks. A path has 19 bytes in an append and 11 in a replacement.
+
+The hash covers the evaluated elements and not the frame, which a retry at another consistency level changes.
+
+## Equal appends of two clients
+
+Two requests with the same timestamp and the same elements look like one request and its retry. The Node.js driver's timestamps
+have the resolution of a millisecond, so two of its clients collide easily. The hash therefore includes the `CLIENT_ID` that the Java
+and Node.js drivers send at startup, which is the same on all connections of one driver instance. The client's address was rejected:
+it can differ between two nodes, and a retry would then duplicate. The Python driver and gocql send no id, but read microseconds.
+
+## Operations that read
+
+Setting or deleting by index, and removing by value, read the row at the statement's consistency level. I first resolved every index
+against the stored list. Cassandra 5.0.9 does so between the statements of a batch, but within one statement it applies the earlier
+operations first: `DELETE l[0], l[1]` on `[10, 11, 3, 4]` leaves `[11, 4]`. A comparison found that, and plain statements now do the same.
+
+The comparison also showed that Cassandra applies a static append or increment once per clustering value of an `IN`. Tutti follows it.
