@@ -35,3 +35,15 @@ against the stored list. Cassandra 5.0.9 does so between the statements of a bat
 operations first: `DELETE l[0], l[1]` on `[10, 11, 3, 4]` leaves `[11, 4]`. A comparison found that, and plain statements now do the same.
 
 The comparison also showed that Cassandra applies a static append or increment once per clustering value of an `IN`. Tutti follows it.
+
+## Speed
+
+Medians of 15 statements in milliseconds, through the Python driver on a busy machine. Tutti had three replicas at QUORUM, and Cassandra 5.0.9,
+in parentheses, one cold node. The read is `count(l)`.
+
+| Elements | Replace | Append one | Set by index | Remove by value | Read |
+|---|---|---|---|---|---|
+| 1 | 2.3 (2.9) | 1.3 (2.7) | 2.1 (3.2) | 2.0 (3.7) | 0.7 (1.2) |
+| 100 | 1.8 (4.0) | 1.4 (1.5) | 1.7 (5.1) | 2.5 (3.1) | 0.8 (1.7) |
+| 10,000 | 26 (26) | 1.5 (1.5) | 8.9 (15) | 8.3 (10) | 6.4 (13) |
+| 100,000 | 64 (61) | 1.8 (3.3) | 25 (67) | 22 (64) | 18 (64) |

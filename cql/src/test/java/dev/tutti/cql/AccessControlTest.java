@@ -55,10 +55,15 @@ class AccessControlTest {
 
     @Test
     void needsModifyForCountersAndListEdits() {
-        administrator.run("CREATE TABLE ks.plays (k int PRIMARY KEY, n counter)", "CREATE TABLE ks.queues (k int PRIMARY KEY, l list<int>)",
+        administrator.run(
+                "CREATE TABLE ks.plays (k int PRIMARY KEY, n counter)",
+                "CREATE TABLE ks.queues (k int PRIMARY KEY, l list<int>)",
                 "GRANT SELECT ON KEYSPACE ks TO app");
         TestClient client = logIn("app", "secret");
-        List<String> writes = List.of("UPDATE ks.plays SET n += 1 WHERE k = 1", "DELETE FROM ks.plays WHERE k = 1", "UPDATE ks.queues SET l -= [1] WHERE k = 1");
+        List<String> writes = List.of(
+                "UPDATE ks.plays SET n += 1 WHERE k = 1",
+                "DELETE FROM ks.plays WHERE k = 1",
+                "UPDATE ks.queues SET l -= [1] WHERE k = 1");
 
         writes.forEach(text -> assertThat(client.getError(text)).startsWith("UNAUTHORIZED"));
         administrator.run("REVOKE SELECT ON KEYSPACE ks FROM app", "GRANT MODIFY ON KEYSPACE ks TO app");

@@ -22,7 +22,7 @@ public record ForwardedStatement(Kind kind, PartitionKey key, long plannedEpoch,
             return this != SERIAL_READ;
         }
 
-        /** Returns whether all coordinators should choose the same replica. Otherwise each prefers its own. */
+        /** Returns whether all coordinators should choose the same replica. Otherwise each prefers its own, unless the partition is busy. */
         public boolean needsCommonReplica() {
             return this != COUNTER_UPDATE;
         }

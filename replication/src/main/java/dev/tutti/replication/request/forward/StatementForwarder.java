@@ -38,6 +38,20 @@ public final class StatementForwarder {
     /** A replica is asked whether it still answers after this part of the timeout. */
     static final int OVERDUE_DIVISOR = 8;
 
+    /** A power of two. Partitions that share a slot only seem busier than they are, which costs a hop. */
+    private static final int PARTITION_SLOT_COUNT = 4096;
+
+    /**
+     * With this many statements in flight, a partition's next one goes to the common replica, which combines those of all
+     * coordinators. See journal/design/counters.md.
+     */
+    private static final int BUSY_STATEMENT_COUNT = 3;
+
+    /** A round answers all statements at once, so their count alone would make a busy partition seem idle. */
+    private static final long BUSY_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private final long[] busyEndNanosBySlot = new long[PARTITION_SLOT_COUNT];
+    private final int[] inFlightCountsBySlot = new int[PARTITION_SLOT_COUNT];
     private final CoordinatorContext context;
     private final ShardContext shard;
     private final ForwardingServer localServer;
@@ -149,6 +163,8 @@ public final class StatementForwarder {
         private final long deadlineMicros;
         private final RequestCallback<byte[]> callback;
         private final long startNanos = shard.getMonotonicNanos();
+        private final int partitionSlot;
+        private final boolean prefersLocalReplica;
         private long id;
         private List<Endpoint> refusingReplicas = List.of();
         private String lastRefusal = "";
@@ -162,6 +178,13 @@ public final class StatementForwarder {
             this.statement = statement;
             this.deadlineMicros = deadlineMicros;
             this.callback = callback;
+            partitionSlot = statement.key().hashCode() & (PARTITION_SLOT_COUNT - 1);
+            if (inFlightCountsBySlot[partitionSlot]++ >= BUSY_STATEMENT_COUNT) {
+                busyEndNanosBySlot[partitionSlot] = startNanos + BUSY_PERIOD_NANOS;
+            }
+            long remainingBusyNanos = busyEndNanosBySlot[partitionSlot] - startNanos;
+            boolean isBusy = remainingBusyNanos > 0 && remainingBusyNanos <= BUSY_PERIOD_NANOS;
+            prefersLocalReplica = !isBusy && !statement.kind().needsCommonReplica();
         }
 
         void dispatch() {
@@ -200,10 +223,9 @@ public final class StatementForwarder {
          * starting or draining comes after the others, and an unresponsive one last.
          */
         private int selectReplica(Route route, int aliveMask) {
-            int firstSlot =
-                    route.localSlot != Route.NO_SLOT && !statement.kind().needsCommonReplica()
-                            ? route.localSlot
-                            : Math.floorMod(statement.key().token(), route.peers.length);
+            int firstSlot = route.localSlot != Route.NO_SLOT && prefersLocalReplica
+                    ? route.localSlot
+                    : Math.floorMod(statement.key().token(), route.peers.length);
             int notServingSlot = Route.NO_SLOT;
             int unresponsiveSlot = Route.NO_SLOT;
             for (int index = 0; index < route.peers.length; index++) {
@@ -285,6 +307,11 @@ public final class StatementForwarder {
             }
         }
 
+        private void finish() {
+            requests.remove(id);
+            inFlightCountsBySlot[partitionSlot]--;
+        }
+
         private boolean isFinished() {
             return requests.get(id) == null;
         }
@@ -292,7 +319,7 @@ public final class StatementForwarder {
         @Override
         public void onSuccess(byte[] result) {
             if (!isFinished()) {
-                requests.remove(id);
+                finish();
                 callback.onSuccess(result);
             }
         }
@@ -310,7 +337,7 @@ public final class StatementForwarder {
             if (session != null && failure.isOutcomeUnknown()) {
                 session.close();
             }
-            requests.remove(id);
+            finish();
             callback.onFailure(failure);
         }
     }
