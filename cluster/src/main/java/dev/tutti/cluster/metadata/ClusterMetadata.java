@@ -210,9 +210,10 @@ public final class ClusterMetadata {
     public boolean isTableDropped(int tableId) {
         InternalTable kind = InternalTable.findKind(tableId);
         int ownerId = InternalTable.getOwnerId(tableId);
-        return kind != null && kind.isOwnedByKeyspace()
-                ? ownerId < keyspacesById.length && getKeyspace(ownerId) == null
-                : ownerId < tablesById.length && getTable(ownerId) == null;
+        if (kind != null && kind.isOwnedByKeyspace()) {
+            return ownerId < keyspacesById.length && getKeyspace(ownerId) == null;
+        }
+        return ownerId < tablesById.length && getTable(ownerId) == null;
     }
 
     /** Returns a value that changes with every schema statement. */

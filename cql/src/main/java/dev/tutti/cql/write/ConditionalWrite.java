@@ -35,9 +35,6 @@ import org.jspecify.annotations.Nullable;
 final class ConditionalWrite implements RequestCallback<byte[]> {
     private static final int MAX_READ_BYTES = 16 << 20;
 
-    /** An empty row list, which is compared by identity. */
-    private static final byte[] EARLIER_EDIT = new byte[0];
-
     private final StatementAttempt attempt;
     private final ModificationPlan firstPlan;
     private final boolean isBatch;
@@ -48,6 +45,7 @@ final class ConditionalWrite implements RequestCallback<byte[]> {
     private boolean writesStaticRow;
     private boolean writesRegularRow;
     private boolean hasTtl;
+    private boolean hasEditInRow;
     private @Nullable ConditionalUpdate update;
     private int readLimitBytes;
 
@@ -81,16 +79,17 @@ final class ConditionalWrite implements RequestCallback<byte[]> {
         }
     }
 
-    /**
-     * @param statementRows what the statement has written to the row. This replaces it by {@link #EARLIER_EDIT}, so that the
-     *     statement's next edit carries only what is new.
-     */
+    /** Call it before the operations of a statement that edits lists are applied to a row. */
+    void beginEditedRow() {
+        hasEditInRow = false;
+    }
+
+    /** @param statementRows what the statement has written to the row since its previous edit; is emptied */
     void addListEdit(byte[] rowKey, ListEdit edit, long expirySeconds, List<byte[]> statementRows) {
-        boolean followsEdit = statementRows.getFirst() == EARLIER_EDIT;
         byte[] earlierRows = attempt.getShard().getRowMerger().mergeRowLists(statementRows);
-        edits.add(new ConditionalProgram.RowEdit(rowKey, followsEdit, earlierRows, expirySeconds, edit));
+        edits.add(new ConditionalProgram.RowEdit(rowKey, hasEditInRow, earlierRows, expirySeconds, edit));
         statementRows.clear();
-        statementRows.add(EARLIER_EDIT);
+        hasEditInRow = true;
     }
 
     /** @param rows all that the statements write without reading, at timestamp */

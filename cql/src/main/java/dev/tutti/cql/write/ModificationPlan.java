@@ -260,6 +260,9 @@ public final class ModificationPlan implements Plan {
             for (int index = 0; index < keys.size(); index++) {
                 PartitionKey key = keys.get(index);
                 List<byte[]> statementRows = editsLists ? new ArrayList<>() : null;
+                if (editsLists && write.getConditional() != null) {
+                    write.getConditional().beginEditedRow();
+                }
                 for (CellOperation[] group : groups) {
                     byte[] row = encodeRow(rowKey, group, effect);
                     addEncodedRow(key, row, clusteringValues);

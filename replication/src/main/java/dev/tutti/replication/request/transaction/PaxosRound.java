@@ -308,7 +308,7 @@ final class PaxosRound implements RequestCallback<VoteRequest> {
         ConditionalUpdate update = statement.update;
         if (update != null && statement.appliedRows == null) {
             transactions.counters().failedConditionCount++;
-        } else if (update != null) {
+        } else if (update != null && statement.appliedRows != null) {
             transactions.counters().appliedCount++;
             if (statement.appliedRows.length > 0 && update.commitConsistency() != ConsistencyLevel.QUORUM) {
                 commitFurther(statement, statement.appliedRows, update.commitConsistency(), response);
