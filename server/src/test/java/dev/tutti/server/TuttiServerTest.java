@@ -19,6 +19,7 @@ import dev.tutti.server.config.ConfigurationException;
 import dev.tutti.server.runtime.Sockets;
 import dev.tutti.server.security.ClusterCredentials;
 import dev.tutti.server.security.NodeCredentials.Account;
+import dev.tutti.server.stall.Stall;
 import dev.tutti.server.warmup.WarmUp;
 import dev.tutti.server.warmup.WarmUp.Demand;
 import java.io.IOException;
@@ -176,6 +177,9 @@ class TuttiServerTest {
             var status = admin.call(AdminEndpoint.STATUS);
             assertThat(status.hotPartitions().getFirst().table()).isEqualTo("k.t");
             assertThat(report.slowRequests().getFirst().statement()).contains("k.t");
+            assertThat(report.slowRequests().getFirst().cause()).isNotEmpty();
+            assertThat(admin.call(AdminEndpoint.STALLS, new Stall.Request(0)).stalls())
+                    .allMatch(stall -> stall.durationMicros() >= 1_000);
             Long expectedToken =
                     session.execute("SELECT token(id) FROM k.t").one().getLong(0);
             assertThat(report.slowRequests().getFirst().token()).isEqualTo(expectedToken);

@@ -1,14 +1,17 @@
 package dev.tutti.server.runtime;
 
 import static dev.tutti.server.TestNetwork.TIMEOUT;
+import static dev.tutti.server.TestNetwork.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.core.runtime.WorkClass;
+import dev.tutti.server.stall.StallLog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -77,6 +80,22 @@ class NettyEventLoopTest {
         assertThat(finished).succeedsWithin(TIMEOUT);
         assertThat(threads.getOverruns().getTallies())
                 .hasEntrySatisfying("inner", tally -> assertThat(tally.count()).isOne());
+    }
+
+    @Test
+    void recordsABlockedTaskAsAStallThatCoversIt() {
+        var taskMicros = new CompletableFuture<Long>();
+
+        loop.execute(() -> loop.runNamed("blocked", () -> {
+            taskMicros.complete(StallLog.convertToMicros(System.nanoTime()));
+            new CompletableFuture<Boolean>()
+                    .completeOnTimeout(true, 200, TimeUnit.MILLISECONDS)
+                    .join();
+        }));
+
+        long middleMicros = taskMicros.join() + 100_000;
+        waitUntil(() -> threads.getStalls().listStalls(middleMicros).stream()
+                .anyMatch(stall -> stall.startMicros() < middleMicros && stall.task().equals("blocked")));
     }
 
     @Test
