@@ -68,6 +68,7 @@ class TailAnalyzerTest {
 
     private ObservedStall createStall(String cause, long startMillis, long endMillis, boolean delaysReads) {
         long originMicros = ObservedStall.convertToMicros(originNanos);
-        return new ObservedStall(cause, originMicros + startMillis * 1000, originMicros + endMillis * 1000, delaysReads);
+        return new ObservedStall(
+                cause, originMicros + startMillis * 1000, originMicros + endMillis * 1000, delaysReads);
     }
 }

@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -39,8 +39,11 @@ public final class NodeThreads implements AutoCloseable {
             String namePrefix, int shardCount, ProcessorAffinity affinity, Consumer<Throwable> failureListener) {
         this.affinity = affinity;
         Executor readPool = createPool(namePrefix + "-read-", READ_THREADS_PER_SHARD * shardCount, false);
-        Executor backgroundPool =
+        ThreadPoolExecutor backgroundPool =
                 createPool(namePrefix + "-background-", BACKGROUND_THREADS_PER_SHARD * shardCount + 1, true);
+        // Starting a thread blocks the submitting loop until that thread has had a processor.
+        backgroundPool.allowCoreThreadTimeOut(false);
+        var _ = backgroundPool.prestartAllCoreThreads();
         ExecutorService backupPool = createPool(namePrefix + "-backup-", READ_THREADS_PER_SHARD * shardCount, false);
         ExecutorService copyPool = createPool(namePrefix + "-copy-", BACKGROUND_THREADS_PER_SHARD * shardCount, true);
         backupPools = List.of(backupPool, copyPool);
@@ -141,14 +144,17 @@ public final class NodeThreads implements AutoCloseable {
         });
     }
 
-    /** The queue needs no bound of its own, because each submitter bounds its outstanding tasks. */
-    private ExecutorService createPool(String namePrefix, int threadCount, boolean isLowPriority) {
+    /**
+     * The queue needs no bound of its own, because each submitter bounds its outstanding tasks. It is lock-free, since a
+     * loop would wait for as long as a preempted worker held its lock.
+     */
+    private ThreadPoolExecutor createPool(String namePrefix, int threadCount, boolean isLowPriority) {
         var pool = new ThreadPoolExecutor(
                 threadCount,
                 threadCount,
                 IDLE_THREAD_TIMEOUT_SECONDS,
                 TimeUnit.SECONDS,
-                new LinkedBlockingQueue<>(),
+                new LinkedTransferQueue<>(),
                 createThreadFactory(namePrefix, isLowPriority),
                 new ThreadPoolExecutor.DiscardPolicy());
         pool.allowCoreThreadTimeOut(true);

@@ -95,7 +95,8 @@ class NettyEventLoopTest {
 
         long middleMicros = taskMicros.join() + 100_000;
         waitUntil(() -> threads.getStalls().listStalls(middleMicros).stream()
-                .anyMatch(stall -> stall.startMicros() < middleMicros && stall.task().equals("blocked")));
+                .anyMatch(stall ->
+                        stall.startMicros() < middleMicros && stall.task().equals("blocked")));
     }
 
     @Test
