@@ -54,6 +54,8 @@ class StoredBlockCacheTest {
 
     @Test
     void keepsHotBlocksWhileOthersAreReadOnce() {
+        // Until the indexes are loaded and have taken its memory, the partition cache would answer for the hot blocks.
+        fixture.simulation.runFor(Duration.ofSeconds(2));
         warmUp();
 
         for (int start = HOT_PARTITION_COUNT; start < PARTITION_COUNT - 100; start += 100) {
