@@ -86,6 +86,7 @@ Phases of 5 s had given only noise of ±20%.
 
 A cost model in which every read was confirmed had promised 13%. Under Zipf only a quarter of the reads are confirmed, and the others
 paid for a summary. A partition with an atom above the closed timestamp now gets a constant summary, without a look at its range.
+That was not measured again.
 The table's upkeep, which both sides of that comparison paid, is 0.8% of a shard's CPU in a profile. The same profile has no
 single large cost in the read path: the largest are the prefetch of cached rows (6%), building results (7%) and hashing them (2%).
 
