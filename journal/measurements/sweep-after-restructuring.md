@@ -9,9 +9,9 @@ Three failed.
 |---|---|---|---|
 | 70020781, `OLD_DISKS`, e7b9d66f | A correct client was blamed for its clock | [An uncertain peer confirmed a stale time](../reviews/client-clocks-test.md#a-later-find-of-the-simulator) | Fixed, with a scenario |
 | 70038029, dbc52fa2 | A handover never ended | The fault took an old disk's epoch for an exclusion, and retired a member | The fault is corrected. The seed passes with that change alone |
-| 70035967, e085456a | No convergence within 180 s | See below | Open |
+| 70035967, e085456a | No convergence within 180 s | See below | [Fixed](../design/kept-pair-watermarks.md), with a scenario |
 
-In the open seed, a node returned from a pause of 3 minutes while nodes were leaving. Its layout sends one row per page from disks that take up to 20 ms, so a pull of 1,822 rows takes 40 s.
+In the last seed, a node returned from a pause of 3 minutes while nodes were leaving. Its layout sends one row per page from disks that take up to 20 ms, so a pull of 1,822 rows takes 40 s.
 The cutover of a move gave the ranges a new version. That aborted the pulls and reset the pair watermarks, so every replica compared the whole outage with each peer again.
 With a longer timeout, as a diagnosis only, the replicas converged after 187 s and every check passed. The timeout is unchanged. The fix is to keep pair watermarks and running pulls across a change of version.
 

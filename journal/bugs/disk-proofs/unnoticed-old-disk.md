@@ -21,7 +21,7 @@ A fill on such a disk still needs only the acceptors and one seal, because no qu
 **Cost.**
 
 - After a reboot with another replica away, the node's ranges have no quorum until that replica returns or `tutti trust-disk`. Two racks that return from a power loss
-  used to serve after 13 to 16 s, and now wait for the third.
+  used to serve after 13 to 16 s, and now wait for the third. [Excluding the absent replica](../../design/replica-exclusion.md) has since removed the first of these costs for six nodes or more.
 - A rebuild, a copied directory and a new shard count already needed every peer. Now each reboot does, so "one replica recovers while another is down" is far more common.
 - Schema, role and ring changes already waited after a reboot of most acceptors with a rack missing. Now one rebooted acceptor of three, with another down, is enough; that used to end after 60 s.
 - With two copies, a reboot also waits for the acceptors to confirm the epoch, which a voucher used to replace.

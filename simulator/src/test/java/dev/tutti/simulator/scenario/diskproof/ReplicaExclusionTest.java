@@ -278,16 +278,19 @@ class ReplicaExclusionTest {
     }
 
     @Test
-    void failsNoRequestDuringExclusionAndInclusion() {
+    void failsAndRepeatsNoRequestDuringExclusionAndInclusion() {
         absent.getMachine().killProcess();
         scenario.simulation.runFor(Duration.ofSeconds(3));
         long version = getReplicaSet().version();
+        var writeMessages = new ArrayList<Message>();
+        network.setDropFilter(message -> message.type() == MessageType.WRITE_REQUEST && isTarget(message, survivor) && !writeMessages.add(message));
 
         requestUntil(() -> cluster.findUncoveredState(List.of(absent)).isEmpty());
         absent.start();
         requestUntil(() -> !getReplicaSet().hasExclusion());
 
         assertThat(getReplicaSet().version()).isEqualTo(version);
+assertThat(writeMessages).hasSize(lastValue);
     }
 
     @Test
@@ -316,8 +319,7 @@ class ReplicaExclusionTest {
 
     private void requestUntil(BooleanSupplier condition) {
         long deadlineNanos = scenario.simulation.getNowNanos() + SETTLING_TIME.toNanos();
-        List<SimulatedNode> coordinators = cluster.listNodes(node -> !node.equals(absent));
-        for (int index = 0; !condition.getAsBoolean(); index++) {
+        List<SimulatedNode> coordinators = cluster.listNodes(node -> !node.equals(absent) && !node.equals(survivor)); for (int index = 0; !condition.getAsBoolean(); index++) {
             SimulatedNode coordinator = coordinators.get(index % coordinators.size());
             int value = ++lastValue;
             assertThat(scenario.write(coordinator, QUORUM, key, scenario.createValue(0, value)))
