@@ -4,7 +4,7 @@ import dev.tutti.cluster.absence.ExclusionProposer;
 import dev.tutti.cluster.absence.InclusionProposer;
 import dev.tutti.cluster.admission.Activator;
 import dev.tutti.cluster.admission.AdmissionService;
-import dev.tutti.cluster.admission.BootstrapReportBatcher;
+import dev.tutti.cluster.admission.ReportBatcher;
 import dev.tutti.cluster.admission.DepartureCompleter;
 import dev.tutti.cluster.admission.DirectoryCopyCheck;
 import dev.tutti.cluster.admission.MemberReporter;
@@ -74,7 +74,7 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
     private final Proposer proposer;
     private final AcceptorMaintenance maintenance;
     private final MetadataRecovery recovery;
-    private final BootstrapReportBatcher bootstrapReports;
+    private final ReportBatcher reports;
     private final DataLossRecorder dataLosses;
     private final RemovalGuard removals;
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
@@ -132,7 +132,7 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
         isInMinority = soleAcceptorGuard.mayLackLaterEpoch();
         relocator = new Relocator(context, fetcher, proposer, startup.candidate(), settings.seeds());
         schemaChanges = new SchemaChangeCoordinator(context, proposer, broadcaster, lease);
-        bootstrapReports = new BootstrapReportBatcher(context, proposer, fetcher);
+        reports = new ReportBatcher(context, proposer, fetcher);
         dataLosses = new DataLossRecorder(context, dataLossFile);
         removals = new RemovalGuard(context, proposer, dataLosses, localNode.diskId());
         maintenance = new AcceptorMaintenance(context, proposer);
@@ -262,7 +262,7 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
         new Activator(context, proposer).start();
         new DepartureCompleter(context, proposer).start();
         new ExclusionProposer(context, proposer, removals).start();
-        new InclusionProposer(context, proposer, removals).start();
+        new InclusionProposer(context, reports, removals).start();
         schemaChanges.start(!isNewDisk || localNode.isReplacement());
         context.log().addListener(this::handleMetadata);
         livenessTable.addStatusListener((nodeId, status) -> {
@@ -372,7 +372,7 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
     @Override
     public CompletableFuture<ClusterMetadata> propose(MetadataChange change, Consumer<ClusterMetadata> precondition) {
         if (change instanceof RingChange.ReportBootstrapped report) {
-            return Futures.callOn(context.loop(), () -> bootstrapReports.submitReport(report));
+            return Futures.callOn(context.loop(), () -> reports.submitReport(report));
         }
         return Futures.callOn(
                 context.loop(),

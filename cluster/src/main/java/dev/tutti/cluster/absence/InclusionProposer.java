@@ -8,7 +8,7 @@ import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.ReplicaSet;
-import dev.tutti.cluster.paxos.Proposer;
+import dev.tutti.cluster.admission.ReportBatcher;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,14 +30,14 @@ public final class InclusionProposer {
     private static final double URGENT_PARTIAL_INCLUSION_INTERVALS = 2;
 
     private final MemberContext context;
-    private final Proposer proposer;
+    private final ReportBatcher batcher;
     private final RemovalGuard removals;
     private boolean isChecking;
     private long lastProposalNanos;
 
-    public InclusionProposer(MemberContext context, Proposer proposer, RemovalGuard removals) {
+    public InclusionProposer(MemberContext context, ReportBatcher batcher, RemovalGuard removals) {
         this.context = context;
-        this.proposer = proposer;
+        this.batcher = batcher;
         this.removals = removals;
         lastProposalNanos = context.getNowNanos();
     }
@@ -81,7 +81,7 @@ public final class InclusionProposer {
             return CompletableFuture.completedFuture(null);
         }
         lastProposalNanos = context.getNowNanos();
-        return proposer.propose(new RingChange.IncludeNode(context.localNodeId(), included))
+        return batcher.submitInclusion(new RingChange.IncludeNode(context.localNodeId(), included))
                 .thenAccept(result ->
                         LOGGER.info("epoch {} includes this node in {} ranges again", result.getEpoch(), rangeCount));
     }

@@ -160,15 +160,16 @@ class ReplicaExclusionTest {
     @Test
     void countsExcludedReplicaOnlyTowardOneAndAll() {
         excludeRunningReplica();
-        reconnect(dropMethods("paxos.", absent));
+Predicate<Message> inclusions = dropMethods("paxos.", absent).or(dropMethods("cluster.include", absent));
+reconnect(inclusions);
 
         assertThat(getEligibility(absent).canVote(getKeyspaceId(), range)).isFalse();
         assertThat(scenario.write(restarted, ALL, key, scenario.createValue(0, 1)))
                 .isEqualTo(Outcome.ACKNOWLEDGED);
         network.setDropFilter(
-                dropMethods("paxos.", absent).or(dropRequestsTo(survivor)).or(dropRequestsTo(restarted)));
+                inclusions.or(dropRequestsTo(survivor)).or(dropRequestsTo(restarted)));
         assertThat(scenario.write(absent, ONE, key, scenario.createValue(1, 2))).isEqualTo(Outcome.ACKNOWLEDGED);
-        network.setDropFilter(dropMethods("paxos.", absent).or(dropRequestsTo(survivor)));
+        network.setDropFilter(inclusions.or(dropRequestsTo(survivor)));
         assertThat(scenario.write(restarted, QUORUM, key, scenario.createValue(2, 3)))
                 .isNotEqualTo(Outcome.ACKNOWLEDGED);
     }
@@ -194,6 +195,23 @@ class ReplicaExclusionTest {
 
         restoreImage(restarted, image);
         scenario.resumeRepair();
+
+        requireNoQuorumUntilAbsentReturns();
+    }
+
+    @Test
+    void isCoveredByNoPullFromBeforeExclusionOrRebuild() {
+        scenario.restart(restarted);
+        scenario.converge();
+        Predicate<Message> pulls = dropMethods("pull.open", survivor);
+        network.setDropFilter(pulls.or(dropRequestsTo(survivor)).or(message -> message.getRpcMethod().startsWith("hints.")));
+        assertThat(scenario.write(absent, QUORUM, key, scenario.createValue(0, 1))).isEqualTo(Outcome.ACKNOWLEDGED);
+        absent.getMachine().losePower();
+        network.setDropFilter(pulls);
+        scenario.simulation.runFor(SETTLING_TIME);
+        assertThat(getReplicaSet().hasExclusion()).isTrue();
+
+        scenario.damageAllRows(restarted);
 
         requireNoQuorumUntilAbsentReturns();
     }
@@ -230,7 +248,7 @@ class ReplicaExclusionTest {
         scenario.restart(restarted);
         waitUntilVoting(restarted);
         Predicate<Message> epochs = dropMethods("metadata.", restarted)
-                .or(dropMethods("metadata.", survivor))
+                .or(dropMethods("metadata.", survivor)).or(dropMethods("cluster.include", absent))
                 .or(message -> message.getRpcMethod().equals("paxos.vote")
                         && (isTarget(message, restarted) || isTarget(message, survivor)));
         reconnect(epochs.or(ROUNDS));
