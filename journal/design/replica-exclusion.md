@@ -43,6 +43,7 @@ These costs follow from the code. The versioned design was not built.
 | Who must be able to store the epoch? | Every live member | Any of them coordinates. One with a full disk would have its requests refused for the whole outage |
 | Exclude in a cluster of three? | No | One other acceptor cannot confirm an epoch. The exclusion would only add an inclusion |
 | Who includes a node? | The node, for the ranges that answer reads | Including it at once would end the use of a covered peer, which it needs if a second replica fails |
+| Does each node propose its inclusion? | One acceptor batches them | A rack of 333 nodes would compete for 333 epochs, each stored by every member |
 | Make every confirmation of the epoch strict? | Only that of an exclusion | After a power loss all acceptors are fenced, and in a large cluster few share a range with the asking node |
 | Writes at ONE after a power loss? | Refused | The disk's closed timestamp may be old. `admitsNoWriteWithConfirmedEpochUntilAllPeersHaveRecordedTheStart` shows the proof that this would weaken |
 
@@ -60,4 +61,21 @@ gives the permission at once if the live replicas are no quorum without this one
 
 ## Measurements
 
-@@MEASUREMENTS@@
+Six nodes and the load generator shared three processors, so these are single runs that show the sequence, not latency. With 2,000 checked operations/s, and no wrong answer:
+
+| Step | Time |
+|---|---|
+| From the kill of a rack to its exclusion | 19.1 s |
+| To the last covered range | 21.9 s |
+| From the start of a rebooted node until QUORUM is served, three reboots | 9.4, 9.6 and 8.6 s, with the start of the JVM |
+| Rows that each of those nodes scanned, 25 to 70 s into the outage | About 100 kB each time |
+| From the rack's start to its inclusion | 16.1 s, with the start of two JVMs, before inclusions were batched |
+
+In the `headline` scenario on the same six nodes at 3,000 operations/s, only the 8 requests in flight at the kill failed, and the copies were identical 10 s after the restart.
+The read p99 of the three 2 s windows around the exclusion was 13 to 19 ms, and that of the outage's other windows 6 to 56 ms. The processors' noise hides whether covering adds to it.
+In the simulator, no write is sent twice during an exclusion and an inclusion.
+
+The three cases of the first table now fail no request, apart from QUORUM in the last. There `trust-disk --all --not-restored` restored it in 1.4 s.
+
+Half of the redundant seeds now begin with an outage that lasts until about the exclusion, so the other faults meet each of its steps. That found
+[one old defect](../bugs/replication/backlog-starved-by-recent-pulls.md), and no violation of safety.

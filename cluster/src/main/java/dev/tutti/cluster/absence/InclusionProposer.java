@@ -2,13 +2,13 @@ package dev.tutti.cluster.absence;
 
 import dev.tutti.cluster.admission.RemovalGuard;
 import dev.tutti.cluster.admission.RemovalGuard.HeldRanges;
+import dev.tutti.cluster.admission.ReportBatcher;
 import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.change.RingChange.IncludedRanges;
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.ReplicaSet;
-import dev.tutti.cluster.admission.ReportBatcher;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,7 +1,7 @@
 package dev.tutti.cluster.admission;
 
-import dev.tutti.cluster.change.RingChange.IncludeNode;
 import dev.tutti.cluster.change.RingChange;
+import dev.tutti.cluster.change.RingChange.IncludeNode;
 import dev.tutti.cluster.change.RingChange.ReportBootstrapped;
 import dev.tutti.cluster.log.EpochFetcher;
 import dev.tutti.cluster.log.MemberContext;
@@ -43,7 +43,7 @@ public final class ReportBatcher {
         this.proposer = proposer;
         this.fetcher = fetcher;
         context.register(FORWARD, (_, request) -> proposeWithBatch(request.report()));
-context.register(FORWARD_INCLUSION, (_, request) -> proposeWithBatch(request.inclusion()));
+        context.register(FORWARD_INCLUSION, (_, request) -> proposeWithBatch(request.inclusion()));
     }
 
     /** Has the report decided, like {@link Proposer#propose}. */
@@ -56,7 +56,8 @@ context.register(FORWARD_INCLUSION, (_, request) -> proposeWithBatch(request.inc
         return submitChange(inclusion, FORWARD_INCLUSION, new ForwardedInclusion(context.getClusterId(), inclusion));
     }
 
-    private <Q> CompletableFuture<ClusterMetadata> submitChange(RingChange report, RpcMethod<Q, Long> method, Q request) {
+    private <Q> CompletableFuture<ClusterMetadata> submitChange(
+            RingChange report, RpcMethod<Q, Long> method, Q request) {
         ClusterMetadata metadata = context.getMetadata();
         Endpoint collector = context.findFirstLiveAcceptor()
                 .map(metadata::getControlEndpoint)

@@ -55,9 +55,13 @@ public final class PullScheduler {
 
     private static final int MAX_FULL_DISK_BACKOFF_TICKS = 60;
 
+    /**
+     * Lanes choose in this order. A range whose other links always have a recent difference would otherwise never be free
+     * for its backlog.
+     */
     private enum LaneKind {
-        RECENT(256, 2),
         BACKLOG(16, 2),
+        RECENT(256, 2),
         SNAPSHOT(1, 4);
 
         private final int initialRangeCount;

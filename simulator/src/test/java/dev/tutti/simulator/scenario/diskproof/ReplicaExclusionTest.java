@@ -160,14 +160,13 @@ class ReplicaExclusionTest {
     @Test
     void countsExcludedReplicaOnlyTowardOneAndAll() {
         excludeRunningReplica();
-Predicate<Message> inclusions = dropMethods("paxos.", absent).or(dropMethods("cluster.include", absent));
-reconnect(inclusions);
+        Predicate<Message> inclusions = dropMethods("paxos.", absent).or(dropMethods("cluster.include", absent));
+        reconnect(inclusions);
 
         assertThat(getEligibility(absent).canVote(getKeyspaceId(), range)).isFalse();
         assertThat(scenario.write(restarted, ALL, key, scenario.createValue(0, 1)))
                 .isEqualTo(Outcome.ACKNOWLEDGED);
-        network.setDropFilter(
-                inclusions.or(dropRequestsTo(survivor)).or(dropRequestsTo(restarted)));
+        network.setDropFilter(inclusions.or(dropRequestsTo(survivor)).or(dropRequestsTo(restarted)));
         assertThat(scenario.write(absent, ONE, key, scenario.createValue(1, 2))).isEqualTo(Outcome.ACKNOWLEDGED);
         network.setDropFilter(inclusions.or(dropRequestsTo(survivor)));
         assertThat(scenario.write(restarted, QUORUM, key, scenario.createValue(2, 3)))
@@ -200,12 +199,12 @@ reconnect(inclusions);
     }
 
     @Test
-    void isCoveredByNoPullFromBeforeExclusionOrRebuild() {
-        scenario.restart(restarted);
-        scenario.converge();
+    void isNoLongerCoveredAfterDamage() {
         Predicate<Message> pulls = dropMethods("pull.open", survivor);
-        network.setDropFilter(pulls.or(dropRequestsTo(survivor)).or(message -> message.getRpcMethod().startsWith("hints.")));
-        assertThat(scenario.write(absent, QUORUM, key, scenario.createValue(0, 1))).isEqualTo(Outcome.ACKNOWLEDGED);
+        network.setDropFilter(pulls.or(dropRequestsTo(survivor))
+                .or(message -> message.getRpcMethod().startsWith("hints.")));
+        assertThat(scenario.write(absent, QUORUM, key, scenario.createValue(0, 1)))
+                .isEqualTo(Outcome.ACKNOWLEDGED);
         absent.getMachine().losePower();
         network.setDropFilter(pulls);
         scenario.simulation.runFor(SETTLING_TIME);
@@ -248,7 +247,8 @@ reconnect(inclusions);
         scenario.restart(restarted);
         waitUntilVoting(restarted);
         Predicate<Message> epochs = dropMethods("metadata.", restarted)
-                .or(dropMethods("metadata.", survivor)).or(dropMethods("cluster.include", absent))
+                .or(dropMethods("metadata.", survivor))
+                .or(dropMethods("cluster.include", absent))
                 .or(message -> message.getRpcMethod().equals("paxos.vote")
                         && (isTarget(message, restarted) || isTarget(message, survivor)));
         reconnect(epochs.or(ROUNDS));
@@ -301,14 +301,16 @@ reconnect(inclusions);
         scenario.simulation.runFor(Duration.ofSeconds(3));
         long version = getReplicaSet().version();
         var writeMessages = new ArrayList<Message>();
-        network.setDropFilter(message -> message.type() == MessageType.WRITE_REQUEST && isTarget(message, survivor) && !writeMessages.add(message));
+        network.setDropFilter(message -> message.type() == MessageType.WRITE_REQUEST
+                && isTarget(message, survivor)
+                && !writeMessages.add(message));
 
         requestUntil(() -> cluster.findUncoveredState(List.of(absent)).isEmpty());
         absent.start();
         requestUntil(() -> !getReplicaSet().hasExclusion());
 
         assertThat(getReplicaSet().version()).isEqualTo(version);
-assertThat(writeMessages).hasSize(lastValue);
+        assertThat(writeMessages).hasSize(lastValue);
     }
 
     @Test
@@ -337,7 +339,8 @@ assertThat(writeMessages).hasSize(lastValue);
 
     private void requestUntil(BooleanSupplier condition) {
         long deadlineNanos = scenario.simulation.getNowNanos() + SETTLING_TIME.toNanos();
-        List<SimulatedNode> coordinators = cluster.listNodes(node -> !node.equals(absent) && !node.equals(survivor)); for (int index = 0; !condition.getAsBoolean(); index++) {
+        List<SimulatedNode> coordinators = cluster.listNodes(node -> !node.equals(absent) && !node.equals(survivor));
+        for (int index = 0; !condition.getAsBoolean(); index++) {
             SimulatedNode coordinator = coordinators.get(index % coordinators.size());
             int value = ++lastValue;
             assertThat(scenario.write(coordinator, QUORUM, key, scenario.createValue(0, value)))
