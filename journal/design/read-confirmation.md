@@ -45,7 +45,7 @@ can stay wrong, as when import tokens differ during an outage, so each route lim
 |---|---|
 | The memtables' times, and each file's | Every flush would raise all partitions of its ranges for 3 s |
 | One slot per hash, 4 MiB | By calculation 8% of cold reads collide, at 10,000 writes/s per shard and a lag of 4 s |
-| **Buckets of eight entries with fingerprints, 2 MiB; the oldest entry bounds all evicted ones** | A bucket fails only with eight recent partitions: 0.01% at that rate, and 5% at 33,000 writes/s |
+| **Buckets of eight entries with fingerprints, up to 4 MiB; the oldest entry bounds all evicted ones** | A bucket fails only with eight recent partitions: 5% of cold reads at 65,000 writes/s |
 
 The files needed no change. Their summaries have the greatest HLC time, which becomes the floor of their ranges.
 
@@ -102,6 +102,9 @@ proof, or one source of the greatest HLC time, a run fails within 30 seeds.
   only if the source is slow and the hedge reaches a stale replica, which now has a scenario.
 - The planned check that neither partition changed during a sampled read is unnecessary. Each answer comes with the summary of
   its own view.
+- The table first took a 32nd of the memtable's size, and was measured only at low rates. Three nodes of four CPUs with small heaps then
+  made 1.26 disk reads per read at 40,000 operations/s, and 1.7 to 1.9 from 55,000 on, also with a node down. By calculation a table of 128 KiB fails
+  45% of cold reads at 3,700 writes/s per shard. It now takes a quarter, up to 4 MiB. Neither that cause nor the remedy is measured yet.
 
 ## Known limits
 

@@ -50,9 +50,9 @@ public record StorageSettings(
         return Math.max(1, (int) ((long) blockBytes * Math.min(blockBytes, 4 * KIB) / KIB));
     }
 
-    /** Returns the memory for the HLC times of recently written partitions: 2 MiB, or 260,000 of them, in a large heap. */
+    /** Returns the memory for the HLC times of recently written partitions: 4 MiB, or 520,000 of them, unless the heap is tiny. */
     public long getMaxHlcTimeTableBytes() {
-        return memtableBytes / 32;
+        return Math.min(memtableBytes / 4, 4 * MIB);
     }
 
     /** Returns the production settings for an engine that may keep heapBytes of live objects. */
