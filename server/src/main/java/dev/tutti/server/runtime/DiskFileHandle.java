@@ -1,5 +1,6 @@
 package dev.tutti.server.runtime;
 
+import java.util.function.IntConsumer;
 import dev.tutti.core.runtime.DiskFullException;
 import java.io.EOFException;
 import java.io.IOException;
@@ -19,6 +20,9 @@ final class DiskFileHandle implements DirectReadable {
 
     /** Copying this much from the page cache holds an event loop about as long as sending it does. */
     private static final int MAX_NON_BLOCKING_READ_BYTES = 2 << 20;
+
+    /** A large write goes to the device in pieces, between which the log's writes pass. One takes 2 ms at 125 MB/s. */
+    private static final int WRITE_BACK_BYTES = 256 << 10;
 
     /** A read of this size is probably followed by one of the next bytes. */
     private static final int MIN_SCAN_READ_BYTES = 32 << 10;
@@ -74,10 +78,14 @@ final class DiskFileHandle implements DirectReadable {
 
     /** Replaces the kernel's readahead, whose requests of several MiB hold the disk for milliseconds. */
     private void prefetchBytes(long position, int length) {
+        useDescriptor(number -> Linux.prefetchBytes(number, position, length));
+    }
+
+    private void useDescriptor(IntConsumer operation) {
         long stamp = descriptorLock.readLock();
         try {
             if (descriptor >= 0) {
-                Linux.prefetchBytes(descriptor, position, length);
+                operation.accept(descriptor);
             }
         } finally {
             descriptorLock.unlockRead(stamp);
@@ -136,8 +144,13 @@ final class DiskFileHandle implements DirectReadable {
         }
         try {
             for (int writtenBytes = 0; writtenBytes < length; ) {
-                writtenBytes += channel.write(
-                        wrap(source, offset + writtenBytes, length - writtenBytes), position + writtenBytes);
+                long piecePosition = position + writtenBytes;
+                int pieceLength = channel.write(
+                        wrap(source, offset + writtenBytes, Math.min(length - writtenBytes, WRITE_BACK_BYTES)), piecePosition);
+                if (pieceLength == WRITE_BACK_BYTES) {
+                    useDescriptor(number -> Linux.writeBack(number, piecePosition, pieceLength));
+                }
+                writtenBytes += pieceLength;
             }
         } catch (IOException e) {
             throw classifyFailure(path, e);

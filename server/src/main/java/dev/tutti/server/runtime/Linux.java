@@ -51,6 +51,7 @@ public final class Linux {
     private static final int F_WRLCK = 1;
     private static final int F_UNLCK = 2;
     private static final int SIGURG = 23;
+    private static final int SYNC_FILE_RANGE_WRITE_AND_WAIT = 7;
     private static final int RWF_NOWAIT = 8;
     private static final int CLOCK_MONOTONIC_RAW = 4;
 
@@ -89,6 +90,7 @@ public final class Linux {
         static final MethodHandle MUNMAP = link("munmap", JAVA_INT, JAVA_LONG, JAVA_LONG);
 
         static final MethodHandle FTRUNCATE = link("ftruncate", JAVA_INT, JAVA_INT, JAVA_LONG);
+        static final MethodHandle SYNC_RANGE = link("sync_file_range", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
         static final MethodHandle FSYNC = link("fsync", JAVA_INT, JAVA_INT);
 
         static final MethodHandle FCNTL = Linker.nativeLinker()
@@ -189,6 +191,18 @@ public final class Linux {
             var _ = (int) Functions.FADVISE.invokeExact(descriptor, position, length, POSIX_FADV_WILLNEED);
         } catch (Throwable e) {
             throw new IllegalStateException("cannot call posix_fadvise", e);
+        }
+    }
+
+    /**
+     * Waits until the device has these bytes, which are not durable yet. A failure is left to the next sync of each other
+     * descriptor that is open now.
+     */
+    static void writeBack(int descriptor, long position, long length) {
+        try {
+            var _ = (int) Functions.SYNC_RANGE.invokeExact(descriptor, position, length, SYNC_FILE_RANGE_WRITE_AND_WAIT);
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot call sync_file_range", e);
         }
     }
 
