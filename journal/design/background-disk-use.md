@@ -28,7 +28,7 @@ small truncations was not found. Direct writes of 256 KiB were tried there too, 
 
 ## Choices
 
-- **Writes stay as they were.** Smaller pieces gain about 0.15 ms. Buffered output also leaves new files in the page cache, from where
+- **Writes go to the device in pieces of 256 KiB.** That gains only about 0.15 ms here, but by calculation 1 MiB holds a disk of 125 MB/s for 8 ms. They stay buffered, which leaves new files in the page cache, from where
   [their hot blocks](direct-reads.md#the-cache) reach the block cache.
 - **Blocking reads prefetch their own bytes**, and 128 KiB more if they are large. The kernel then finds the pages, and starts no readahead.
 - **Obsolete files are truncated 4 MiB at a time**, on a thread of their own. Each step is synced, and is followed by a pause of twice its duration.
@@ -44,3 +44,21 @@ small truncations was not found. Direct writes of 256 KiB were tried there too, 
 | Elapsed time, minus processor time, minus the time in the run queue from `/proc/thread-self/schedstat` | Built |
 
 The floor is a quarter of the time for the whole node. By calculation that is 75 MB/s of compaction on this disk, and 30,000 writes/s need 13 MB/s.
+
+## A slow disk
+
+One node ran `tutti compact` under 3,000 operations/s. A control group limited its reads and its writes to 20 MiB/s each. Single runs, with the p99 of four windows of 5 s:
+
+| Build | Read p99, ms | Write p99, ms | Refused reads | Compacted in 15 s |
+|---|---|---|---|---|
+| Before | Over 1,000 | 45 to over 1,000 | 4,809 | 226 MB |
+| Prefetch, gradual deletion and the disk's budget | 5 to 39 | 52 to 68 | 0 | 330 MB |
+| Also with pieces of 256 KiB | 35 to 40 | 33 to 59 | 0 | 316 MB |
+
+The three changes of the second row were not measured apart. Compaction still ran at the limit, so the gain is probably that of the prefetch, and the budget's own gain
+is shown only by `PacedSchedulerTest`. Two causes are likely. Such a limit blocks nothing until its allowance is spent, so a quarter of the time in blocked state is already the full rate.
+And a stall delays only one write of the log, which is below the three slow operations that lower the share. A lower floor, and weighting each log write by its duration, are untried.
+
+## Catch-up
+
+Three nodes with 4.6 GiB each in 1,200 MiB, under 55,000 operations/s with uniform keys, and an outage of 60 s: the replicas had converged 25.5 s after the restart command, in one run.

@@ -66,6 +66,32 @@ class StoredBlockCacheTest {
     }
 
     @Test
+    void savesMostLoadsOfHotSetThatExceedsTheHeapCaches() {
+        fixture.disk.setBlockCacheChunkCount(0);
+        int uncachedLoadCount = countHotLoadsBesideColdReads();
+        fixture.restartAfterPowerLoss();
+        fixture.disk.setBlockCacheChunkCount(20);
+
+        assertThat(countHotLoadsBesideColdReads()).isLessThan(uncachedLoadCount / 4);
+        assertThat(fixture.engine.getStatistics().blockCacheHitCount()).isPositive();
+    }
+
+    /** The hot partitions are too many for the caches on the heap. */
+    private int countHotLoadsBesideColdReads() {
+        int hotCount = 200;
+        fixture.disk.setCacheMissProbability(1);
+        IntStream.range(0, 6).forEach(_ -> readPartitions(0, hotCount));
+        int loadCount = 0;
+        for (int start = hotCount; start < PARTITION_COUNT; start += 100) {
+            readPartitions(start, start + 100);
+            readFiles.clear();
+            readPartitions(0, hotCount);
+            loadCount += readFiles.size();
+        }
+        return loadCount;
+    }
+
+    @Test
     void takesHotBlocksOfCompactedFileFromThePageCache() {
         warmUp();
         writePartitions(2);

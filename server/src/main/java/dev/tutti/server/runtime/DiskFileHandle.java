@@ -1,6 +1,5 @@
 package dev.tutti.server.runtime;
 
-import java.util.function.IntConsumer;
 import dev.tutti.core.runtime.DiskFullException;
 import java.io.EOFException;
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.concurrent.locks.StampedLock;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A file on a real disk. */
@@ -146,7 +146,8 @@ final class DiskFileHandle implements DirectReadable {
             for (int writtenBytes = 0; writtenBytes < length; ) {
                 long piecePosition = position + writtenBytes;
                 int pieceLength = channel.write(
-                        wrap(source, offset + writtenBytes, Math.min(length - writtenBytes, WRITE_BACK_BYTES)), piecePosition);
+                        wrap(source, offset + writtenBytes, Math.min(length - writtenBytes, WRITE_BACK_BYTES)),
+                        piecePosition);
                 if (pieceLength == WRITE_BACK_BYTES) {
                     useDescriptor(number -> Linux.writeBack(number, piecePosition, pieceLength));
                 }

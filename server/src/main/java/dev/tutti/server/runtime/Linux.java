@@ -90,7 +90,8 @@ public final class Linux {
         static final MethodHandle MUNMAP = link("munmap", JAVA_INT, JAVA_LONG, JAVA_LONG);
 
         static final MethodHandle FTRUNCATE = link("ftruncate", JAVA_INT, JAVA_INT, JAVA_LONG);
-        static final MethodHandle SYNC_RANGE = link("sync_file_range", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+        static final MethodHandle SYNC_RANGE =
+                link("sync_file_range", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
         static final MethodHandle FSYNC = link("fsync", JAVA_INT, JAVA_INT);
 
         static final MethodHandle FCNTL = Linker.nativeLinker()
@@ -200,7 +201,8 @@ public final class Linux {
      */
     static void writeBack(int descriptor, long position, long length) {
         try {
-            var _ = (int) Functions.SYNC_RANGE.invokeExact(descriptor, position, length, SYNC_FILE_RANGE_WRITE_AND_WAIT);
+            var _ = (int)
+                    Functions.SYNC_RANGE.invokeExact(descriptor, position, length, SYNC_FILE_RANGE_WRITE_AND_WAIT);
         } catch (Throwable e) {
             throw new IllegalStateException("cannot call sync_file_range", e);
         }

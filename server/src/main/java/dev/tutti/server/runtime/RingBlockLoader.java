@@ -25,9 +25,6 @@ final class RingBlockLoader implements BlockLoader {
     private static final int EINVAL = 22;
     private static final long SUBMIT_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-    private static final long HOLD_NANOS = Long.getLong("holdMicros", 0) * 1000;
-    private static final int FULL_BATCH = Integer.getInteger("fullBatch", 16);
-
     /** A buffer of the ring, and the read that uses it. */
     private static final class Slot {
         final int index;
@@ -61,7 +58,6 @@ final class RingBlockLoader implements BlockLoader {
     private final IoRing.CompletionHandler completionHandler = this::completeRead;
     private boolean isSubmitScheduled;
     private long reapNanos;
-    private long lastSubmitNanos;
 
     /** Grows at the first read that a device with larger sectors refuses. */
     private int alignmentBytes = FileSystem.MIN_SECTOR_BYTES;
@@ -135,18 +131,12 @@ final class RingBlockLoader implements BlockLoader {
     private void scheduleSubmit() {
         if (!isSubmitScheduled && !queuedReads.isEmpty() && !freeSlots.isEmpty()) {
             isSubmitScheduled = true;
-            long delayNanos = HOLD_NANOS == 0 ? 0 : lastSubmitNanos + HOLD_NANOS - System.nanoTime();
-            if (delayNanos > 0) {
-                loop.schedule(delayNanos, submitTask);
-            } else {
-                loop.runFlush(submitTask);
-            }
+            loop.runFlush(submitTask);
         }
     }
 
     private void submitReads() {
         long nowNanos = System.nanoTime();
-        lastSubmitNanos = nowNanos;
         while (!queuedReads.isEmpty() && !freeSlots.isEmpty()) {
             prepareRead(queuedReads.remove(), nowNanos);
         }
