@@ -156,7 +156,7 @@ class CounterScenarioTest {
     void foldsNothingWhileReplicaHasUnrepairedIncrement() {
         increment(first, ALL, 1);
         increment(second, ALL, 2);
-        scenario.converge();
+        passWriteWindow();
         bypassedNodes = List.of(first, second);
         increment(third, ONE, 4);
         bypassedNodes = List.of(third);
