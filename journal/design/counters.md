@@ -52,7 +52,7 @@ Each pair alternated on one cluster. Every final value was right.
 | **The common replica for 20 ms after a coordinator had 3 in flight** | 44,600, 37,200 | 11,000, 15,000, 12,700 |
 
 Three writers of one counter make each other's reads differ, and each read then waits for a sync. One writer avoids that, but costs cold keys a hop.
-Counting only the statements in flight gained nothing (12,300, 8,200 and 10,800/s): a round answers all of them at once, and the next three went local again.
+Commit 5c384a09 has the first design of the table, and f0884a31 replaces it. Counting only the statements in flight gained nothing (12,300, 8,200 and 10,800/s): a round answers all of them at once, and the next three went local again.
 
 On these nodes an increment took 42 to 68 µs of server CPU, and a plain write 36 to 47 µs. The target allows 50 µs.
 An increment of 10,000 rows in one statement took 0.08 s, and the delete of a partition with a million counters 0.9 s.
