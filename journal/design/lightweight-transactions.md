@@ -51,6 +51,9 @@ A first draft allowed two winners, because ballots and rows are repaired separat
 - **A timeout must come late.** If a disconnect were reported at once, the statement could still be proposed after the client's next `SERIAL` read had missed it.
   So a write whose replica is killed takes 4 s to fail. Reads have no effect, and move to the next replica.
 
+A partition that waits for the watermark to void a proposal was first polled with promises. That is a write several times a second for as long as a replica is down,
+so it is now polled without a ballot.
+
 The rule for TTLs first made every statement wait for 2 s after an expiry. That is the Java driver's whole timeout, and clients poll for a lease exactly then.
 An update that replaces the expired cells needs no wait, since no later statement can find them live.
 

@@ -1,6 +1,7 @@
 package dev.tutti.replication.request.transaction;
 
 import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.PartitionKey;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
@@ -12,14 +13,30 @@ final class BackdatedProposals {
     /** A refusal that is forgotten is only recorded again, at a later time. */
     private static final int MAX_COUNT = 16_384;
 
-    private final SequencedMap<Long, Long> refusalHlcTimesByHash = new LinkedHashMap<>();
+    private record Refusal(long proposalHash, long hlcTime) {}
+
+    private final SequencedMap<PartitionKey, Refusal> refusalsByKey = new LinkedHashMap<>();
 
     /** @param hlcTime a time at which the proposal is refused */
     boolean isVoid(Mutation proposal, long hlcTime, long watermark) {
-        long refusalHlcTime = refusalHlcTimesByHash.computeIfAbsent(proposal.computeHash(), _ -> hlcTime);
-        if (refusalHlcTimesByHash.size() > MAX_COUNT) {
-            refusalHlcTimesByHash.pollFirstEntry();
+        long hash = proposal.computeHash();
+        long refusalHlcTime = refusalsByKey.merge(
+                        proposal.key(),
+                        new Refusal(hash, hlcTime),
+                        (earlier, later) -> earlier.proposalHash == hash ? earlier : later)
+                .hlcTime;
+        if (refusalsByKey.size() > MAX_COUNT) {
+            refusalsByKey.pollFirstEntry();
         }
         return watermark >= refusalHlcTime;
+    }
+
+    /** Returns whether the partition's last round has found such a proposal. */
+    boolean hasRefusal(PartitionKey key) {
+        return refusalsByKey.containsKey(key);
+    }
+
+    void removeRefusal(PartitionKey key) {
+        refusalsByKey.remove(key);
     }
 }

@@ -108,11 +108,14 @@ final class PartitionQueue implements RequestCallback<VoteRequest> {
         for (int index = 0; index < statements.size(); index++) {
             needsPromise |= statements.get(index).needsPromise();
         }
+        // A partition that waits for the watermark is polled without promises, which would be writes to repair.
+        boolean sendsPromise = isPromiseRequired
+                || (needsPromise && !transactions.backdatedProposals().hasRefusal(key));
         long recentBallot =
                 committedBallot > clusterMicros - MAX_MARKER_AGE_MICROS ? committedBallot : BallotRow.NO_BALLOT;
         // A promise stores the marker with it, which saves a busy partition one write per round.
         boolean sendsMark =
-                hasUnsentMarker && (statements.isEmpty() || !needsPromise || recentBallot == BallotRow.NO_BALLOT);
+                hasUnsentMarker && (statements.isEmpty() || !sendsPromise || recentBallot == BallotRow.NO_BALLOT);
         hasUnsentMarker = false;
         isRunning = !statements.isEmpty();
         if (sendsMark) {
@@ -121,7 +124,7 @@ final class PartitionQueue implements RequestCallback<VoteRequest> {
         }
         if (!statements.isEmpty()) {
             new PaxosRound(transactions, this, statements, recentBallot)
-                    .start(needsPromise ? minBallot : BallotRow.NO_BALLOT);
+                    .start(sendsPromise ? minBallot : BallotRow.NO_BALLOT);
         } else if (!sendsMark) {
             removeIfIdle();
         }

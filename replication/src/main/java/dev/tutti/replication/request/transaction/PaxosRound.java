@@ -133,10 +133,22 @@ final class PaxosRound implements RequestCallback<VoteRequest> {
         needsProposal = promisedBallot > committedBallot;
         // Otherwise a reply may have been read before an update that only the other's ballots reveal as committed.
         boolean areRowsCurrent = haveEqualMarkers && !hasOpenProposal;
-        if (request.getBallot() == BallotRow.NO_BALLOT && (needsProposal || !areRowsCurrent)) {
+        Mutation openUpdate =
+                hasOpenProposal && latest.proposal().length > 0 ? new Mutation(queue.key, latest.proposal()) : null;
+        if (openUpdate == null || openUpdate.computeTimes().minTimestamp() > refusalHorizon) {
+            transactions.backdatedProposals().removeRefusal(queue.key);
+        } else if (transactions.backdatedProposals().isVoid(openUpdate, request.getHlcTime(), request.getWatermark())) {
+            openUpdate = null;
+        } else {
+            requeueStatements();
+            queue.backOff();
+            return;
+        }
+        if (request.getBallot() == BallotRow.NO_BALLOT
+                && (needsProposal || !areRowsCurrent || statements.stream().anyMatch(QueuedStatement::needsPromise))) {
             startOverWithPromise();
-        } else if (hasOpenProposal && latest.proposal().length > 0) {
-            recoverProposal(request, latest.proposal());
+        } else if (openUpdate != null) {
+            recoverProposal(openUpdate.rows());
         } else if (areRowsCurrent) {
             handleRows(replies);
         } else {
@@ -150,17 +162,9 @@ final class PaxosRound implements RequestCallback<VoteRequest> {
     }
 
     /** Repair copies acceptances, so even one that all replies show may not be decided. It is proposed again. */
-    private void recoverProposal(VoteRequest request, byte[] rows) {
-        var update = new Mutation(queue.key, rows);
-        if (update.computeTimes().minTimestamp() > refusalHorizon) {
-            isRecovery = true;
-            propose(rows);
-        } else if (transactions.backdatedProposals().isVoid(update, request.getHlcTime(), request.getWatermark())) {
-            readAgain();
-        } else {
-            requeueStatements();
-            queue.backOff();
-        }
+    private void recoverProposal(byte[] rows) {
+        isRecovery = true;
+        propose(rows);
     }
 
     /** Unlike an ordinary read, a prepare without a ballot reports the timestamps of all tombstones. */
