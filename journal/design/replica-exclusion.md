@@ -55,6 +55,8 @@ gives the permission at once if the live replicas are no quorum without this one
 ## Costs that remain
 
 - A returning node counts only after an epoch. Without a majority of the acceptors, it and one other replica are no quorum.
+- Two acceptors that reboot together beside a down one cannot vote until it returns, and then confirm exclusions only to nodes that share a range with them. The simulator's first availability check
+  ran into that, because it rebooted the next node before an acceptor without ranges voted again. It now requires that vote too.
 - A reboot in the first 25 s of an outage still waits for the absent node.
 - A replica that was rebuilt during the exclusion supplies no snapshot, so a second replacement waits.
 - A marker that is restored with its disk, or a timed proof, can cover a peer wrongly. The [guarantees](../../docs/guarantees.md#old-disks) exclude both, and now say that the effect lasts until the excluded node returns.

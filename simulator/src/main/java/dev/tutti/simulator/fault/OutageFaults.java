@@ -76,17 +76,28 @@ final class OutageFaults {
         cluster.waitUntilNone(() -> cluster.findUncoveredState(absent));
         if (hasSpareAcceptor(absent)) {
             loss.ifPresent(Runnable::run);
-            cluster.waitUntilNone(() -> cluster.findRangeWithoutVote(survivor));
+            waitUntilVoting(survivor);
             for (int count = random.nextInt(MAX_REBOOT_COUNT); count >= 0; count--) {
                 SimulatedNode rebooted = drawSurvivor(absent).orElseThrow();
                 LOGGER.info("rebooting {} during the outage", rebooted);
                 rebooted.getMachine().losePower();
-                cluster.waitUntilNone(() -> cluster.findRangeWithoutVote(rebooted));
+                waitUntilVoting(rebooted);
             }
         } else {
             loss.ifPresent(Runnable::run);
         }
         end.run();
+    }
+
+    /** A node without ranges serves before its acceptor votes. Two acceptors that reboot together need the absent one. */
+    private void waitUntilVoting(SimulatedNode node) {
+        cluster.waitUntilNone(() -> cluster.findRangeWithoutVote(node).or(() -> findAcceptorFence(node)));
+    }
+
+    private Optional<String> findAcceptorFence(SimulatedNode node) {
+        var status = cluster.getSimulation()
+                .await(node.call(dataNode -> dataNode.getCluster().getStatus()));
+        return status.isAcceptorFenced() ? Optional.of("the acceptor of " + node + " is fenced") : Optional.empty();
     }
 
     /** Returns a rack or else a node that every range can exclude, or none. */
