@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -72,12 +74,25 @@ class CassandraDifferentialTest {
 
     @Test
     void answersEdgeCasesLikeCassandra() throws IOException {
+        compareScript("edge_cases.cql", GeneratedStatement::of);
+    }
+
+    /** Default timestamps order the appends to a list, so they rise here as a driver's do. */
+    @Test
+    void changesListsAndCountersLikeCassandra() throws IOException {
+        var timestamp = new AtomicLong(100);
+        compareScript(
+                "lists_and_counters.cql",
+                text -> new GeneratedStatement(text, List.of(), timestamp.addAndGet(2), 100, false));
+    }
+
+    private void compareScript(String name, Function<String, GeneratedStatement> createStatement) throws IOException {
         recreateKeyspace("differential");
-        try (var script = CassandraDifferentialTest.class.getResourceAsStream("edge_cases.cql")) {
+        try (var script = CassandraDifferentialTest.class.getResourceAsStream(name)) {
             new String(script.readAllBytes(), UTF_8)
                     .lines()
                     .filter(line -> !line.isBlank() && !line.startsWith("--"))
-                    .forEach(line -> compare(GeneratedStatement.of(line.replace("ks.", "differential.")))
+                    .forEach(line -> compare(createStatement.apply(line.replace("ks.", "differential.")))
                             .ifPresent(differences::add));
         }
         assertThat(differences)
