@@ -27,7 +27,8 @@ record RestartSafety(ClusterStatus status, Map<String, Placement> placements) {
                 && report != null
                 && report.state() == ProcessState.SERVING
                 && report.isCoordinating()
-                && !report.isDiskFull()
+                && !report.hasUnwritableDisk()
+                && !node.isExcluded()
                 && report.unreadyRangeCount() == 0
                 && report.unavailableRanges().isEmpty()
                 && report.catchUps().isEmpty();

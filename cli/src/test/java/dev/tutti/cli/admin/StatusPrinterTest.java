@@ -22,6 +22,7 @@ class StatusPrinterTest {
             ProcessState.SERVING,
             true,
             false,
+            false,
             1,
             new NodeReport.Traffic(0, 0, 0, List.of(), List.of()),
             WATERMARK_MICROS,

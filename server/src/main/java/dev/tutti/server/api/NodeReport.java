@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A node's summary of itself, small enough to collect from 1,000 nodes.
  *
  * @param isCoordinating false while the node refuses all requests, or all writes, because of its clock
+ * @param isDiskHung whether a sync has waited for seconds
  * @param minWatermarkMicros every copy of this node's ranges has all writes up to this wall time
  * @param repairLagMillis the age of minWatermarkMicros, among the ranges that are not new to the node
  * @param tombstoneCount tombstones on disk that are not purged yet
@@ -21,6 +22,7 @@ public record NodeReport(
         ProcessState state,
         boolean isCoordinating,
         boolean isDiskFull,
+        @JsonProperty(required = false) boolean isDiskHung,
         long uptimeSeconds,
         Traffic traffic,
         long minWatermarkMicros,
@@ -37,6 +39,11 @@ public record NodeReport(
         List<Transfer> moves,
         List<Transfer> catchUps,
         List<String> warnings) {
+
+    /** Returns whether the disk keeps the node from acknowledging writes. */
+    public boolean hasUnwritableDisk() {
+        return isDiskFull || isDiskHung;
+    }
 
     /**
      * The statements that the node coordinated in the latest sampling period.

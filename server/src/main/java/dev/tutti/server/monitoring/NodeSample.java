@@ -56,6 +56,7 @@ record NodeSample(
                 server.state(),
                 cluster.canCoordinate() && cluster.isClusterClockSet(),
                 isDiskFull(),
+                isDiskHung(),
                 uptimeSeconds,
                 traffic,
                 shards.stream()
@@ -100,6 +101,10 @@ record NodeSample(
                 .toList();
     }
 
+    private boolean isDiskHung() {
+        return server.pendingSyncDuration().compareTo(MAX_SILENT_SYNC_DURATION) > 0;
+    }
+
     private boolean isDiskFull() {
         return shards.stream().anyMatch(shard -> shard.storage().isDiskFull());
     }
@@ -117,7 +122,7 @@ record NodeSample(
         if (isDiskFull()) {
             warnings.add("the disk is full, so writes are refused; free space or add nodes");
         }
-        if (server.pendingSyncDuration().compareTo(MAX_SILENT_SYNC_DURATION) > 0) {
+        if (isDiskHung()) {
             warnings.add("a sync has waited for the disk for over " + MAX_SILENT_SYNC_DURATION.toSeconds()
                     + " s, so this copy acknowledges no write; check the disk");
         }

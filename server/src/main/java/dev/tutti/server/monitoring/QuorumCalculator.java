@@ -27,7 +27,7 @@ record QuorumCalculator(ClusterMetadata metadata, KeyspaceMetadata keyspace) {
         reportsByNodeId.forEach((nodeId, report) -> {
             BitSet nodeUnreadable = unreadable.computeIfAbsent(nodeId, _ -> new BitSet());
             BitSet nodeUnwritable = unwritable.computeIfAbsent(nodeId, _ -> new BitSet());
-            nodeUnwritable.set(0, metadata.getRangeCount(), report.isDiskFull());
+            nodeUnwritable.set(0, metadata.getRangeCount(), report.hasUnwritableDisk());
             for (NodeReport.UnavailableRanges ranges : report.unavailableRanges()) {
                 if (ranges.keyspaceId() == keyspace.id()) {
                     nodeUnreadable.or(BitSet.valueOf(ranges.unreadable()));

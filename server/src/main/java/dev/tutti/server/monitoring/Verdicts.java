@@ -48,7 +48,7 @@ final class Verdicts {
         faults.addAll(describeNodeFaults(total, members));
         boolean lacksReplicas =
                 members.stream().anyMatch(member -> member.report() == null && !isStartingToJoin(member))
-                        || reports.stream().anyMatch(NodeReport::isDiskFull);
+                        || reports.stream().anyMatch(NodeReport::hasUnwritableDisk);
         if (outage.isEmpty()
                 && lacksReplicas
                 && keyspaces.stream().anyMatch(keyspace -> keyspace.spareReplicaCount() == 0)) {
@@ -98,6 +98,7 @@ final class Verdicts {
                                         .and(member -> !isStartingToJoin(member)),
                                 "not accepting clients"),
                         describeNodes(members, matchReport(NodeReport::isDiskFull), "out of disk space"),
+                        describeNodes(members, matchReport(NodeReport::isDiskHung), "waiting for a hung disk"),
                         describeNodes(
                                 members,
                                 matchReport(report -> !report.catchUps().isEmpty()),

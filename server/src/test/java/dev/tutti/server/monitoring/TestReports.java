@@ -72,6 +72,7 @@ public final class TestReports {
                 state,
                 true,
                 isDiskFull,
+                false,
                 3_600,
                 traffic,
                 0,
