@@ -35,7 +35,7 @@ so keeping the positions across the load was not built.
 | Pages of 4 KiB | A block of 1.5 to 2.5 KB would take up to two |
 | A circular log of stored blocks with CLOCK, which grows by what is loaded from the disk | Built |
 
-A node whose files fit in the page cache loads nothing, so it has no block cache and behaves as before. Otherwise the cache grows in chunks of 2 MiB, which a background thread
+A node whose files fit in the page cache loads nothing, so it has no block cache and takes the same path as before. That case was not timed again. Otherwise the cache grows in chunks of 2 MiB, which a background thread
 touches first. Five times a second it measures the free memory of the machine and of each cgroup, and shrinks if less than an eighth is left.
 
 That eighth is page cache, and flushes and compactions leave their files in it. A read that finds a block there copies it to the block cache. So the hot blocks of a new
@@ -60,7 +60,7 @@ memory for blocks. Keys were uniform. The build was d627d7a4, and each line is *
 
 Delaying submissions to fill batches saved no CPU and raised the latency. It is in 1302538f, and the commit that adds this page removes it.
 
-The goal of 60 µs is missed. At saturation the shared disk did about 95,000 reads/s, which is its limit. The disk reads per read rise with the load, and the cause of that was not found.
+The goal of 60 µs is missed. At saturation the shared disk did about 95,000 reads/s, which is its limit. The disk reads per read rise with the load. The likely cause is a table for read confirmations that was too small; ad4817d1 enlarges it, and these runs were not repeated.
 One node with one copy spent 49 µs per operation at 27,000 operations/s, in batches of 14. Submission was 9% of that, the filters 6%, and decompression 5%.
 
 At 55,000 operations/s the headline failed in every window: the read p99 was 90 ms while healthy, 32 ms with a node down and 19 ms afterwards, and 6,840 reads were refused during the catch-up.
