@@ -21,6 +21,7 @@ final class Connection extends SocketHandler {
     private final boolean isOutbound;
     private final ByteWriter input = new ByteWriter();
     private final Frames.BodyHandler bodyHandler = this::handleBody;
+    private final LossRecovery lossRecovery;
 
     private boolean isEnding;
     private boolean isEndReceived;
@@ -34,6 +35,7 @@ final class Connection extends SocketHandler {
         this.transport = transport;
         this.link = link;
         this.isOutbound = isOutbound;
+        lossRecovery = new LossRecovery(loop, channel, link.getLossEstimate(), this::sendHeartbeat);
     }
 
     boolean isOutbound() {
@@ -44,12 +46,18 @@ final class Connection extends SocketHandler {
         return !isEnding;
     }
 
+    /** Returns whether further messages would wait for the retransmission of a lost segment. */
+    boolean isBlockedByLoss() {
+        return lossRecovery.isBlocked();
+    }
+
     /** Sends complete frames and clears them. */
     void sendMessages(ByteWriter frames) {
         awaitsInput = true;
         owesHeartbeat = false;
         idleTickCount = 0;
         writeAndClear(frames);
+        lossRecovery.recordSend();
     }
 
     @Override
@@ -82,6 +90,7 @@ final class Connection extends SocketHandler {
 
     void handleTick() {
         idleTickCount++;
+        lossRecovery.handleTick();
         if ((awaitsInput || isEnding) && ++unresponsiveTickCount > LoopTransport.TICKS_PER_FAILURE_TIMEOUT) {
             Sockets.abort(channel);
         } else if (isEnding) {
@@ -94,6 +103,12 @@ final class Connection extends SocketHandler {
             writeAndClear(frames.seal());
             stopSending();
         } else if (owesHeartbeat) {
+            sendHeartbeat();
+        }
+    }
+
+    private void sendHeartbeat() {
+        if (!isEnding) {
             owesHeartbeat = false;
             var frames = new FrameWriter();
             frames.openFrame();

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Delivers to an endpoint of another node, over a connection that either side opened. Both directions share it, so
  * that replies carry the TCP acknowledgements. The link connects on the first message, and holds messages until then.
+ * While a lost segment blocks that connection, it sends on another one.
  */
 final class RemoteLink implements TransportLink {
     private record Sharer(LoopTransport source, Endpoint target) {}
@@ -26,6 +27,9 @@ final class RemoteLink implements TransportLink {
 
     private static final int MAX_SMALL_MESSAGE_BYTES = 2 << 10;
 
+    /** Each stays blocked for over 200 ms at a time if the kernel's retransmission timeout cannot be lowered. */
+    private static final int MAX_CONNECTION_COUNT = 8;
+
     private static final Comparator<Endpoint> ENDPOINT_ORDER = Comparator.comparing(Endpoint::address);
 
     private final LoopTransport transport;
@@ -33,13 +37,14 @@ final class RemoteLink implements TransportLink {
     private final int maxOutputBytes;
     private final Runnable flushTask = this::flush;
 
-    /** All of them deliver incoming messages. There are several after both sides connected at the same time. */
+    /** All of them deliver incoming messages. There are several after both sides connected at the same time, or after losses. */
     private final List<Connection> connections = new ArrayList<>();
 
     /** The pairs of shards that send through this link too, and so learn of its failure. */
     private final Set<Sharer> sharers = new LinkedHashSet<>();
 
     private final Inbox inbox;
+    private final LossEstimate lossEstimate = new LossEstimate();
 
     private FrameWriter output = new FrameWriter();
     private @Nullable Connection sendingConnection;
@@ -85,6 +90,10 @@ final class RemoteLink implements TransportLink {
 
     Inbox getInbox() {
         return inbox;
+    }
+
+    LossEstimate getLossEstimate() {
+        return lossEstimate;
     }
 
     void addSharer(LoopTransport source, Endpoint sharedTarget) {
@@ -153,10 +162,28 @@ final class RemoteLink implements TransportLink {
         }
         if (sendingConnection != null) {
             output.addThreadCount(transport.getThreadCount());
+            sendingConnection = selectUnblockedConnection(sendingConnection);
             sendingConnection.sendMessages(output.seal());
         } else {
             var _ = connectUnlessFailing();
         }
+    }
+
+    /** Keeps a connection with a backlog: its path is full, and the output limit counts only the sending connection. */
+    private Connection selectUnblockedConnection(Connection current) {
+        if (!current.isBlockedByLoss() || current.getUnsentBytes() > 0) {
+            return current;
+        }
+        for (Connection other : connections) {
+            if (!other.equals(current) && other.canSend() && !other.isBlockedByLoss()) {
+                return other;
+            }
+        }
+        if (!isConnecting && connections.size() < MAX_CONNECTION_COUNT) {
+            isConnecting = true;
+            transport.connect(this, false);
+        }
+        return current;
     }
 
     void addConnection(Connection connection) {
@@ -216,6 +243,7 @@ final class RemoteLink implements TransportLink {
     @Override
     public boolean handleTick() {
         List.copyOf(connections).forEach(Connection::handleTick);
+        lossEstimate.handleTick();
         if (!isConnecting) {
             expireFailure();
         }
