@@ -25,4 +25,4 @@ A fix needs values that are split like rows, which changes every format.
 **Cost.** Fewer large reads succeeded under this overload, as the table shows; the runs varied widely.
 
 **Tests.** `MemoryBudgetTest.smallerWaitersPassEachOldestOneByHalfOfItsSize`; `ResultMemoryTest.servesReadAheadOfMuchLargerWaiters` and `servesFirstSmallReadWhileLargeResultHoldsThePool`.
-`CqlKnownIssuesTest.servesMediumReadWhileLargeResultHoldsThePool` is an expected failure.
+For the third fix, `ResultMemoryTest.servesMediumReadWhileLargeResultHoldsThePool` and `MemoryBudgetTest.mediumReservationsNeitherWaitForNorDelayOversizeOnes`.

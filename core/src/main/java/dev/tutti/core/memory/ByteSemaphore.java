@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Grants bytes in the order of the requests, except that the smallest ones pass the oldest by up to half of its size in
  * total. A request that exceeds the capacity is granted once the others hold little,
- * so that no legal size is refused for ever and only one such request runs at a time. Not thread-safe.
+ * so that no legal size is refused for ever and only one such request runs at a time. Medium requests neither wait for larger
+ * ones nor delay them while they hold at most a quarter of the capacity together. Not thread-safe.
  */
 final class ByteSemaphore {
     private static final int OVERSIZE_COMPANION_DIVISOR = 4;
@@ -23,6 +24,7 @@ final class ByteSemaphore {
     record Waiter(long byteCount, Executor executor, CompletableFuture<Void> future) {}
 
     private final long capacityBytes;
+    private final long maxMediumBytes;
 
     /** The sequence number of each waiter, oldest first. */
     private final SequencedMap<Waiter, Long> waiters = new LinkedHashMap<>();
@@ -32,27 +34,33 @@ final class ByteSemaphore {
     private final LongConsumer overdraftListener;
     private final @Nullable OverdraftLimiter limiter;
     private long usedBytes;
+
+    /** The part of usedBytes that holders of at most maxMediumBytes have. */
+    private long usedMediumBytes;
+
     private long nextSequence;
 
     /** The bytes that were granted ahead of the oldest waiter since it became the oldest. */
     private long bypassBytes;
 
     /**
+     * @param maxMediumBytes the size of the largest medium request; 0 if there are none
      * @param overdraftListener receives each change of the bytes that are in use beyond capacityBytes
      * @param limiter if not null, must also admit each grant
      */
-    ByteSemaphore(long capacityBytes, LongConsumer overdraftListener, @Nullable OverdraftLimiter limiter) {
+    ByteSemaphore(long capacityBytes, long maxMediumBytes, LongConsumer overdraftListener, @Nullable OverdraftLimiter limiter) {
         this.limiter = limiter;
         this.overdraftListener = overdraftListener;
         this.capacityBytes = capacityBytes;
+        this.maxMediumBytes = maxMediumBytes;
     }
 
     /** Returns whether the size was changed. A holder may grow ahead of the waiters, since they wait for it to finish. */
     boolean resize(long heldBytes, long newBytes, boolean isForced) {
-        if (!isForced && !mayGrow(heldBytes, newBytes)) {
+        if (!isForced && !fitsAsMedium(heldBytes, newBytes) && !mayGrow(heldBytes, newBytes)) {
             return false;
         }
-        addUsedBytes(newBytes - heldBytes);
+        recordResize(heldBytes, newBytes);
         grantWaiters();
         return true;
     }
@@ -61,6 +69,17 @@ final class ByteSemaphore {
         return (heldBytes > 0 || waiters.isEmpty())
                 && fits(heldBytes, newBytes)
                 && (limiter == null || limiter.admitsGrowth(this, newBytes - heldBytes));
+    }
+
+    /** A medium waiter, which is the smallest, goes before a new holder. */
+    private boolean fitsAsMedium(long heldBytes, long newBytes) {
+        boolean hasMediumWaiter = !waiters.isEmpty() && waitersBySize.first().byteCount() <= maxMediumBytes;
+        return (heldBytes > 0 || !hasMediumWaiter) && hasMediumRoom(heldBytes, newBytes);
+    }
+
+    private boolean hasMediumRoom(long heldBytes, long newBytes) {
+        return newBytes <= maxMediumBytes
+                && usedMediumBytes - heldBytes + newBytes <= capacityBytes / OVERSIZE_COMPANION_DIVISOR;
     }
 
     void enqueue(Waiter waiter) {
@@ -74,12 +93,15 @@ final class ByteSemaphore {
         if (waiters.containsKey(waiter)) {
             removeWaiter(waiter);
         } else {
-            addUsedBytes(-waiter.byteCount());
+            recordResize(waiter.byteCount(), 0);
         }
         grantWaiters();
     }
 
     private void grantWaiters() {
+        while (!waiters.isEmpty() && hasMediumRoom(0, waitersBySize.first().byteCount())) {
+            completeWaiter(waitersBySize.first());
+        }
         if (limiter != null) {
             limiter.grantWaiters(this);
             return;
@@ -103,8 +125,12 @@ final class ByteSemaphore {
 
     void grantWaiter(Waiter waiter) {
         bypassBytes += waiter.byteCount();
+        completeWaiter(waiter);
+    }
+
+    private void completeWaiter(Waiter waiter) {
         removeWaiter(waiter);
-        addUsedBytes(waiter.byteCount());
+        recordResize(0, waiter.byteCount());
         waiter.executor().execute(() -> waiter.future().complete(null));
     }
 
@@ -117,9 +143,10 @@ final class ByteSemaphore {
         waiters.remove(waiter);
     }
 
-    private void addUsedBytes(long byteCount) {
+    private void recordResize(long heldBytes, long newBytes) {
+        usedMediumBytes += (newBytes <= maxMediumBytes ? newBytes : 0) - (heldBytes <= maxMediumBytes ? heldBytes : 0);
         long previousBytes = Math.max(capacityBytes, usedBytes);
-        usedBytes += byteCount;
+        usedBytes += newBytes - heldBytes;
         long overdraftChange = Math.max(capacityBytes, usedBytes) - previousBytes;
         if (overdraftChange != 0) {
             overdraftListener.accept(overdraftChange);

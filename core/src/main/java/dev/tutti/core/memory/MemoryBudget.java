@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryBudget {
     private static final int LOCAL_DIVISOR = 3;
 
+    /** An answer of up to this fraction of a shared part does not wait for larger ones. */
+    private static final int MEDIUM_DIVISOR = 8;
+
     /** The parameters of the {@link OverdraftLimiter}, as shares of the capacity. */
     private static final double IGNORED_OVERDRAFT_SHARE = 0.125;
 
@@ -36,7 +39,9 @@ public final class MemoryBudget {
     }
 
     private ByteSemaphore createSharedPart(MemoryPool pool, @Nullable OverdraftLimiter limiter) {
-        var part = new ByteSemaphore(getPoolBytes(pool) - getLocalBytes(pool), overdraftBytes::addAndGet, limiter);
+        long sharedBytes = getPoolBytes(pool) - getLocalBytes(pool);
+        long maxMediumBytes = pool.holdsAnswers() ? sharedBytes / MEDIUM_DIVISOR : 0;
+        var part = new ByteSemaphore(sharedBytes, maxMediumBytes, overdraftBytes::addAndGet, limiter);
         if (limiter != null) {
             limiter.addSemaphore(part);
         }
@@ -46,7 +51,7 @@ public final class MemoryBudget {
     /** Returns the access of one event loop. */
     public MemoryAccount openAccount(Executor loop) {
         ByteSemaphore[] localParts = Arrays.stream(MemoryPool.values())
-                .map(pool -> new ByteSemaphore(getLocalBytes(pool) / shardCount, overdraftBytes::addAndGet, null))
+                .map(pool -> new ByteSemaphore(getLocalBytes(pool) / shardCount, 0, overdraftBytes::addAndGet, null))
                 .toArray(ByteSemaphore[]::new);
         return new MemoryAccount(loop, localParts, sharedParts, () -> overdraftBytes.get() / shardCount);
     }

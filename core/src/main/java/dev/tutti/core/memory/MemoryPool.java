@@ -38,6 +38,11 @@ public enum MemoryPool {
         return this == LOGIN || this == REQUEST || this == REPLICA;
     }
 
+    /** Returns whether a client waits for each reservation. */
+    boolean holdsAnswers() {
+        return this == RESULT || this == REPLICA;
+    }
+
     /** Returns the size up to which a reservation never waits behind a larger one. */
     public int getMaxLocalBytes() {
         return maxLocalBytes;

@@ -36,16 +36,37 @@ final class MemoryBudgetTest {
     }
 
     @Test
+    void mediumReservationsNeitherWaitForNorDelayOversizeOnes() {
+        Reservation holder = reserve(account, 60 * MIB);
+        CompletableFuture<Void> nextOversize = create(otherAccount).acquire(60 * MIB);
+
+        Reservation first = reserve(account, 2 * MIB);
+        reserve(otherAccount, 2 * MIB);
+        CompletableFuture<Void> third = create(account).acquire(2 * MIB);
+        runTasks();
+        assertThat(third).as("beyond a quarter of the pool").isNotDone();
+
+        first.release();
+        runTasks();
+        assertThat(third).isCompleted();
+        assertThat(nextOversize).isNotDone();
+
+        holder.release();
+        runTasks();
+        assertThat(nextOversize).isCompleted();
+    }
+
+    @Test
     void smallerWaitersPassEachOldestOneByHalfOfItsSize() {
         Reservation holder = reserve(account, 12 * MIB);
         for (int round = 0; round < 2; round++) {
             Reservation large = create(otherAccount);
             CompletableFuture<Void> largeGrant = large.acquire(12 * MIB);
             Reservation small = create(account);
-            for (int index = 0; index <= 6; index++) {
-                CompletableFuture<Void> grant = small.acquire(MIB);
+            for (int index = 0; index <= 2; index++) {
+                CompletableFuture<Void> grant = small.acquire(3 * MIB);
                 runTasks();
-                assertThat(grant.isDone()).as("grant %d", index).isEqualTo(index < 6);
+                assertThat(grant.isDone()).as("grant %d", index).isEqualTo(index < 2);
             }
             assertThat(largeGrant).isNotDone();
 
@@ -53,7 +74,7 @@ final class MemoryBudgetTest {
             runTasks();
 
             assertThat(largeGrant).isCompleted();
-            assertThat(small.getByteCount()).isEqualTo(MIB);
+            assertThat(small.getByteCount()).isEqualTo(3 * MIB);
             small.release();
             holder = large;
         }
@@ -62,14 +83,14 @@ final class MemoryBudgetTest {
     @Test
     void smallReservationsPassLargeWaitersUntilTheirLoopsPartIsFull() {
         reserve(account, 20 * MIB);
-        assertThat(create(account).acquire(MIB)).isNotDone();
+        assertThat(create(account).acquire(3 * MIB)).isNotDone();
 
         int grantedCount = 0;
         while (create(account).tryResize(32 << 10)) {
             grantedCount++;
         }
 
-        assertThat(grantedCount).isEqualTo(160);
+        assertThat(grantedCount).as("the loop's part and a quarter of the shared one").isEqualTo(160 + 160);
         assertThat(create(otherAccount).tryResize(32 << 10)).isTrue();
     }
 
