@@ -25,13 +25,21 @@ import org.HdrHistogram.Histogram;
 /**
  * Saturates a cluster, offers three times that rate, and prints the goodput and the latency of refusals. It speaks the
  * protocol without a driver, whose exception per refusal would make the client the bottleneck. Latency counts from the
- * scheduled send time. Run it as {@code TUTTI_MAIN=bench/OverloadProbe.java bin/tutti HOST,... VALUE_BYTES WRITE_SHARE}.
+ * scheduled send time. A light client sends 200 requests a second throughout. Run it as {@code
+ * TUTTI_MAIN=bench/OverloadProbe.java bin/tutti HOST,... VALUE_BYTES WRITE_SHARE}. TUTTI_JAVA_OPTIONS may set the system
+ * properties below.
  */
 public final class OverloadProbe {
-    private static final int CONNECTIONS_PER_HOST = 2;
+    private static final int CONNECTIONS_PER_HOST = Integer.getInteger("connectionsPerHost", 2);
+    private static final int MAX_KEY_COUNT = Integer.getInteger("maxKeyCount", 100_000);
+    private static final int MAX_DATA_BYTES = Integer.getInteger("maxDataBytes", 128 << 20);
+    private static final int LOAD_SECONDS = Integer.getInteger("loadSeconds", 5);
+
+    /** If positive, the probe only offers this many requests a second, as for a test of a network fault. */
+    private static final int STEADY_RATE = Integer.getInteger("steadyRate", 0);
+
     private static final int STREAM_COUNT = 1 << 15;
-    private static final int MAX_KEY_COUNT = 100_000;
-    private static final int MAX_DATA_BYTES = 128 << 20;
+    private static final int LIGHT_RATE = 200;
     private static final int SATURATION_REQUEST_COUNT = 512;
     private static final int OVERLOAD_FACTOR = 3;
     private static final int PHASE_SECONDS = 10;
@@ -58,33 +66,48 @@ public final class OverloadProbe {
 
     private OverloadProbe(int valueBytes) {
         value = new byte[valueBytes];
-        new SplittableRandom().nextBytes(value);
+        new SplittableRandom(valueBytes).nextBytes(value);
         keyCount = Math.min(MAX_KEY_COUNT, MAX_DATA_BYTES / valueBytes);
     }
 
     public static void main(String[] arguments) throws Exception {
         var probe = new OverloadProbe(Integer.parseInt(arguments[1]));
         probe.connect(arguments[0].split(","));
-        probe.measurePhase("load", 5);
+        if (STEADY_RATE > 0) {
+            probe.writeShare = Double.parseDouble(arguments[2]);
+            probe.setRate(STEADY_RATE);
+            probe.measurePhase("onset", 3);
+            probe.measurePhase("steady", PHASE_SECONDS);
+            return;
+        }
+        probe.measurePhase("load", LOAD_SECONDS);
         probe.writeShare = Double.parseDouble(arguments[2]);
         probe.measurePhase("warm-up", PHASE_SECONDS);
         double capacity = probe.measurePhase("saturation", PHASE_SECONDS);
-        probe.requestsPerNanosecond = OVERLOAD_FACTOR * capacity / probe.connections.size() / 1e9;
+        probe.setRate(OVERLOAD_FACTOR * capacity);
         probe.measurePhase("onset", 3);
         System.out.printf("goodput %.0f%%%n", 100 * probe.measurePhase("overload", PHASE_SECONDS) / capacity);
+        probe.setRate(capacity / 2);
+        probe.measurePhase("release", 2);
+        probe.measurePhase("recovery", 2);
+    }
+
+    private void setRate(double requestsPerSecond) {
+        requestsPerNanosecond = requestsPerSecond / connections.size() / 1e9;
     }
 
     private void connect(String[] hosts) throws IOException {
-        var administrator = new Connection(hosts[0]);
+        var administrator = new Connection(hosts[0], false);
         administrator.query("CREATE KEYSPACE IF NOT EXISTS probe WITH replication = "
                 + "{'class': 'SimpleStrategy', 'replication_factor': 3}");
         administrator.query("CREATE TABLE IF NOT EXISTS probe.blobs (key int PRIMARY KEY, value blob)");
         while (connections.size() < CONNECTIONS_PER_HOST * hosts.length) {
-            connections.add(new Connection(hosts[connections.size() % hosts.length]));
+            connections.add(new Connection(hosts[connections.size() % hosts.length], false));
         }
         for (Connection connection : connections) {
             connection.start();
         }
+        new Connection(hosts[0], true).start();
     }
 
     /** Returns the successes per second. */
@@ -94,7 +117,7 @@ public final class OverloadProbe {
         var histograms = new TreeMap<String, Histogram>();
         microsByOutcome.forEach((outcome, histogram) -> histograms.put(outcome, histogram.copy()));
         histograms.forEach((outcome, micros) -> System.out.printf(
-                "%-10s %-12s %7d/s, p50 %.1f ms, p99 %.1f ms%n",
+                "%-10s %-14s %7d/s, p50 %.1f ms, p99 %.1f ms%n",
                 name,
                 outcome,
                 micros.getTotalCount() / seconds,
@@ -114,6 +137,7 @@ public final class OverloadProbe {
     }
 
     private final class Connection {
+        private final boolean isLight;
         private final DataInputStream input;
         private final DataOutputStream output;
         private final AtomicInteger inFlightCount = new AtomicInteger();
@@ -127,7 +151,8 @@ public final class OverloadProbe {
         private byte[] selectId = {};
         private int nextStream;
 
-        Connection(String host) throws IOException {
+        Connection(String host, boolean isLight) throws IOException {
+            this.isLight = isLight;
             var socket = new Socket(host, 9042);
             socket.setTcpNoDelay(true);
             input = new DataInputStream(new BufferedInputStream(socket.getInputStream(), 1 << 16));
@@ -189,7 +214,7 @@ public final class OverloadProbe {
         private void sendRequests() throws IOException {
             for (long dueNanos = System.nanoTime(); ; LockSupport.parkNanos(TICK_NANOS)) {
                 long nowNanos = System.nanoTime();
-                double rate = requestsPerNanosecond;
+                double rate = isLight ? LIGHT_RATE / 1e9 : requestsPerNanosecond;
                 if (rate == 0) {
                     dueNanos = nowNanos;
                     for (int count = inFlightCount.get(); count < SATURATION_REQUEST_COUNT / connections.size(); count++) {
@@ -234,7 +259,8 @@ public final class OverloadProbe {
                 body = length > body.length ? new byte[length] : body;
                 input.readFully(body, 0, length);
                 inFlightCount.decrementAndGet();
-                record(classify(isError, length), scheduledNanosByStream.getAndSet(stream, 0));
+                String outcome = classify(isError, length);
+                record(isLight ? "light " + outcome : outcome, scheduledNanosByStream.getAndSet(stream, 0));
             }
         }
 

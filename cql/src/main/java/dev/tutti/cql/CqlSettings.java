@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
  * @param clientPort the CQL port, which all nodes share
  * @param maxRequestBytes the largest frame body, after decompression
  * @param maxUnauthenticatedBytes the most bytes that a connection may send before it is ready
- * @param maxInFlightRequestsPerShard requests beyond this count are answered with Overloaded
+ * @param maxInFlightRequestsPerShard requests beyond this count wait, and get Overloaded after half a second
  * @param maxPageBytes a page ends early once it has this size; an unpaged result fails at 16 times this size
  * @param statementCacheBytes the estimated size of the prepared-statement cache, and of the plan cache
  * @param maxTimestampLead how far a write's timestamp may be ahead of the node's clock; it hides later writes that long

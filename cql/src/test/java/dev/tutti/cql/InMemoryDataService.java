@@ -64,6 +64,7 @@ final class InMemoryDataService implements DataService {
     private final List<Mutation> mutations = new ArrayList<>();
     private Function<PartitionKey, Optional<RequestFailure>> failures = _ -> Optional.empty();
     private Runnable readListener = () -> {};
+    private long fixedDelayNanos;
     private final Map<ReplicaBinding, Integer> replicasByBinding = new HashMap<>();
 
     /** Identifies the replica whose rows are in partitions. */
@@ -101,6 +102,11 @@ final class InMemoryDataService implements DataService {
 
     void setMaxDelay(Duration maxDelay) {
         maxDelayNanos = maxDelay.toNanos();
+    }
+
+    /** Makes every later request take this long. */
+    void setFixedDelay(Duration delay) {
+        fixedDelayNanos = delay.toNanos();
     }
 
     /** Ends each read after rowCount live rows as the largest read does, or after half as many if its work limit is lower. */
@@ -341,7 +347,9 @@ final class InMemoryDataService implements DataService {
     private <T> void respond(PartitionKey key, RequestCallback<T> callback, Supplier<T> operation) {
         Runnable task = () ->
                 failures.apply(key).ifPresentOrElse(callback::onFailure, () -> callback.onSuccess(operation.get()));
-        if (loop.getRandom().nextBoolean()) {
+        if (fixedDelayNanos > 0) {
+            loop.schedule(fixedDelayNanos, task);
+        } else if (loop.getRandom().nextBoolean()) {
             task.run();
         } else {
             loop.schedule(loop.getRandom().nextLong(maxDelayNanos), task);

@@ -7,10 +7,12 @@ import com.datastax.oss.protocol.internal.request.Query;
 import com.datastax.oss.protocol.internal.response.result.Prepared;
 import com.datastax.oss.protocol.internal.response.result.Rows;
 import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.memory.MemoryAccount;
 import dev.tutti.core.memory.MemoryPool;
 import dev.tutti.core.memory.Reservation;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -94,6 +96,45 @@ final class ResultMemoryTest {
         client.send(frames.toByteArray());
 
         assertThat(client.receiveAll()).hasSize(100).hasOnlyElementsOfType(Rows.class);
+    }
+
+    @Test
+    void servesMediumReadWhileLargeResultHoldsThePool() {
+        var largerNode = new TestNode();
+        TestClient reader = largerNode.connect();
+        reader.run("CREATE TABLE t (k int PRIMARY KEY, v blob)");
+        reader.call(TestClient.createExecute(
+                reader.prepare("INSERT INTO t (k, v) VALUES (1, ?)"), ByteBuffer.allocate(300 << 10)));
+        MemoryAccount memory = largerNode.loop.getMemory();
+        memory.createReservation(MemoryPool.RESULT).forceResize(memory.getSharedCapacityBytes(MemoryPool.RESULT));
+
+        assertThat(reader.call(new Query("SELECT v FROM t WHERE k = 1"))).isInstanceOf(Rows.class);
+    }
+
+    @Test
+    void startsBacklogOfSmallReadsTogetherOnceMemoryIsFree() {
+        var selectSmall = new Query(SELECT_SMALL);
+        var frames = new ByteWriter();
+        for (int index = 0; index < 100; index++) {
+            frames.writeBytes(client.encode(index, selectSmall));
+        }
+        var holders = new ArrayList<Reservation>();
+        do {
+            holders.add(node.loop.getMemory().createReservation(MemoryPool.RESULT));
+        } while (holders.getLast().tryResize(4 << 10));
+        client.send(frames.toByteArray());
+        node.simulation.runFor(Duration.ofMillis(10));
+        long heldBytes = node.loop.getMemory().getReservedBytes(MemoryPool.RESULT);
+        assertThat(node.service.getInFlightCount()).isEqualTo(100);
+        var reservedBytesAtRead = new ArrayList<Long>();
+        node.data.setReadListener(
+                () -> reservedBytesAtRead.add(node.loop.getMemory().getReservedBytes(MemoryPool.RESULT)));
+        node.data.setFixedDelay(Duration.ofNanos(1));
+
+        holders.forEach(Reservation::release);
+
+        assertThat(client.receiveAll()).hasSize(100).hasOnlyElementsOfType(Rows.class);
+        assertThat(reservedBytesAtRead.getFirst()).isBetween(100L * (8 << 10), heldBytes);
     }
 
     @Test

@@ -48,7 +48,11 @@ final class ByteSemaphore {
      * @param overdraftListener receives each change of the bytes that are in use beyond capacityBytes
      * @param limiter if not null, must also admit each grant
      */
-    ByteSemaphore(long capacityBytes, long maxMediumBytes, LongConsumer overdraftListener, @Nullable OverdraftLimiter limiter) {
+    ByteSemaphore(
+            long capacityBytes,
+            long maxMediumBytes,
+            LongConsumer overdraftListener,
+            @Nullable OverdraftLimiter limiter) {
         this.limiter = limiter;
         this.overdraftListener = overdraftListener;
         this.capacityBytes = capacityBytes;

@@ -90,7 +90,9 @@ final class MemoryBudgetTest {
             grantedCount++;
         }
 
-        assertThat(grantedCount).as("the loop's part and a quarter of the shared one").isEqualTo(160 + 160);
+        assertThat(grantedCount)
+                .as("the loop's part and a quarter of the shared one")
+                .isEqualTo(160 + 160);
         assertThat(create(otherAccount).tryResize(32 << 10)).isTrue();
     }
 

@@ -16,6 +16,7 @@ import dev.tutti.cql.CqlConnection;
 import dev.tutti.cql.CqlSettings;
 import dev.tutti.cql.driver.DriverProfile;
 import dev.tutti.cql.driver.EventSubscriber;
+import dev.tutti.cql.execution.AdmissionGate;
 import dev.tutti.cql.execution.CqlShard;
 import dev.tutti.cql.execution.Session;
 import dev.tutti.cql.protocol.CqlException;
@@ -142,6 +143,35 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
             handleRefusal(0, CqlException.protocol("Negative stream id " + streamId), true);
             return;
         }
+        AdmissionGate gate = shard.getAdmissionGate();
+        if (!isReady() || !isStatement(opcode) || gate.mayStart(session)) {
+            dispatchFrame(flags, streamId, opcode, frameBody, 0);
+        } else if (gate.tryReserve(session, streamId, frameBody.remaining())) {
+            byte[] body = frameBody.readBytes(frameBody.remaining());
+            long nowNanos = shard.getLoop().getClock().getMonotonicNanos();
+            gate.enqueue(session, new WaitingFrame(this, flags, streamId, opcode, body, nowNanos));
+        }
+    }
+
+    private static boolean isStatement(int opcode) {
+        return opcode == Frame.EXECUTE || opcode == Frame.QUERY || opcode == Frame.PREPARE || opcode == Frame.BATCH;
+    }
+
+    private record WaitingFrame(
+            ClientConnection connection, int flags, int streamId, int opcode, byte[] body, long receivedNanos)
+            implements AdmissionGate.WaitingRequest {
+        @Override
+        public int getBodyBytes() {
+            return body.length;
+        }
+
+        @Override
+        public void start(long waitNanos) {
+            connection.dispatchFrame(flags, streamId, opcode, new ByteReader(body), waitNanos);
+        }
+    }
+
+    private void dispatchFrame(int flags, int streamId, int opcode, ByteReader frameBody, long waitNanos) {
         try {
             CqlSettings settings = shard.getSettings();
             ByteReader body = codec.decodeBody(
@@ -150,7 +180,7 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
                 case Frame.EXECUTE, Frame.QUERY, Frame.PREPARE, Frame.BATCH -> {
                     checkState(State.READY, opcode);
                     session.checkLogin();
-                    requireNonNull(statements).handle(flags, streamId, opcode, body);
+                    requireNonNull(statements).handle(flags, streamId, opcode, body, waitNanos);
                 }
                 case Frame.OPTIONS -> responses.writeFrame(streamId, Frame.SUPPORTED, ClientConnection::writeSupported);
                 case Frame.STARTUP -> handleStartup(streamId, Wire.readStringMap(body));

@@ -41,7 +41,13 @@ public final class NodeCqlService implements CqlService {
         this.authenticator = authenticator;
         shards = IntStream.range(0, shardLoops.size())
                 .mapToObj(index -> new CqlShard(
-                        index, shardLoops.get(index), dataServices.get(index), cluster, settings, observer))
+                        index,
+                        shardLoops.size(),
+                        shardLoops.get(index),
+                        dataServices.get(index),
+                        cluster,
+                        settings,
+                        observer))
                 .toList();
         var compiler =
                 new StatementCompiler(new SystemTables(cluster, settings.clientPort(), tableSizes), authenticator);

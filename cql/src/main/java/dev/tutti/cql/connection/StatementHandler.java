@@ -54,13 +54,9 @@ final class StatementHandler {
         preparedIds.close();
     }
 
-    /** Answers the request, now or later, whatever its body holds. */
-    void handle(int flags, int streamId, int opcode, ByteReader body) {
-
-        var context = new StatementContext(session, streamId);
-        if (!context.tryAdmit()) {
-            return;
-        }
+    /** Answers the request, now or later, whatever its body holds. It has waited for waitNanos to start. */
+    void handle(int flags, int streamId, int opcode, ByteReader body, long waitNanos) {
+        var context = new StatementContext(session, streamId, waitNanos);
         Planner planner;
         try {
             context.getMemory().reserveBody(body.remaining());

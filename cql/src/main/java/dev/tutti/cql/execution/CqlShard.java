@@ -40,7 +40,8 @@ public final class CqlShard {
     private final WriteGate writeGate;
     private final RequestObserver observer;
     private final Map<Plan, ResultEstimate> resultEstimates = new WeakHashMap<>();
-    private final AdmissionControl admission;
+    private final ConcurrencyLimit concurrencyLimit;
+    private final AdmissionGate admissionGate;
     private final AtomicInteger inFlightCount = new AtomicInteger();
     private final Reusable<RowView> rowView = new Reusable<>(RowView::new);
     private final Reusable<RowListWriter> rowWriter = new Reusable<>(RowListWriter::new);
@@ -56,6 +57,7 @@ public final class CqlShard {
 
     public CqlShard(
             int index,
+            int shardCount,
             EventLoop loop,
             DataService dataService,
             ClusterService cluster,
@@ -68,8 +70,13 @@ public final class CqlShard {
         this.settings = settings;
         writeGate = cluster.getSchemaChanges().createWriteGate(settings.toSchemaChangeSettings());
         this.observer = observer;
-        admission = new AdmissionControl(
+        concurrencyLimit = new ConcurrencyLimit(
                 settings.maxInFlightRequestsPerShard(), loop.getClock().getMonotonicNanos());
+        admissionGate = new AdmissionGate(this, concurrencyLimit, shardCount);
+    }
+
+    public AdmissionGate getAdmissionGate() {
+        return admissionGate;
     }
 
     public EventLoop getLoop() {
@@ -142,12 +149,19 @@ public final class CqlShard {
         busyConnectionCount += delta;
     }
 
-    /** @param connectionInFlightCount that of the request's connection */
-    boolean tryAdmit(int connectionInFlightCount, long nowNanos) {
-        return admission.tryAdmit(
-                inFlightCount.getPlain() - waitingCount,
-                (long) connectionInFlightCount * busyConnectionCount,
-                nowNanos);
+    int getBusyConnectionCount() {
+        return busyConnectionCount;
+    }
+
+    /** Records a request that the {@link AdmissionGate} has refused after waitNanos. */
+    void recordRefusal(long waitNanos) {
+        observer.recordRequest(
+                index,
+                RequestKind.OTHER,
+                ErrorCode.OVERLOADED,
+                waitNanos,
+                StatementContext.DEFAULT_DESCRIPTION,
+                RequestObserver.NO_TOKEN);
     }
 
     void recordRequest(
@@ -159,8 +173,11 @@ public final class CqlShard {
             long token) {
         long nowNanos = loop.getClock().getMonotonicNanos();
         if (error == null && kind != RequestKind.OTHER) {
-            admission.recordSuccess(nowNanos - runStartNanos, nowNanos);
+            concurrencyLimit.recordSuccess(nowNanos - runStartNanos, nowNanos);
+        } else if (error == ErrorCode.OVERLOADED) {
+            concurrencyLimit.recordRefusal(nowNanos);
         }
+        admissionGate.scheduleStart();
         observer.recordRequest(index, kind, error, nowNanos - startNanos, description, token);
     }
 

@@ -1,5 +1,6 @@
 package dev.tutti.cql.execution;
 
+import dev.tutti.core.memory.MemoryPool;
 import dev.tutti.core.memory.Reservation;
 import dev.tutti.core.runtime.Cancellable;
 import dev.tutti.cql.protocol.CqlException;
@@ -50,7 +51,7 @@ final class ResultQueue {
     private @Nullable Cancellable timeout;
     private @Nullable CompletableFuture<Void> writability;
 
-    /** @param isForLargeResults if false, the waits are short, and count toward {@link AdmissionControl}'s limit instead */
+    /** @param isForLargeResults if false, the waits are short, and count toward the {@link ConcurrencyLimit} instead */
     ResultQueue(CqlShard shard, ResponseWriter responses, boolean isForLargeResults) {
         this.isForLargeResults = isForLargeResults;
         this.shard = shard;
@@ -164,7 +165,22 @@ final class ResultQueue {
         meanTurnNanos += (turnNanos - meanTurnNanos) / MIN_SLOW_CAPACITY;
         current = null;
         finish(entry, error);
+        startSmallStatements();
         startTurn();
+    }
+
+    /** A turn takes a task, and an iteration runs few of those, so a backlog of turns would outlast the shortage. */
+    private void startSmallStatements() {
+        while (!entries.isEmpty()) {
+            Entry entry = entries.getFirst();
+            long byteCount = entry.size().getAsLong();
+            if (byteCount > MemoryPool.RESULT.getMaxLocalBytes()
+                    || !responses.waitUntilWritable().isDone()
+                    || !tryReserve(entry.reservation(), byteCount)) {
+                return;
+            }
+            finish(entries.remove(), null);
+        }
     }
 
     private void finish(Entry entry, @Nullable CqlException error) {

@@ -25,6 +25,7 @@ public final class Session {
 
     private final CqlShard shard;
     private final ResponseWriter responses;
+    private final AdmissionGate.Queue admissionQueue = new AdmissionGate.Queue();
     private final ResultQueue smallResults;
     private final ResultQueue largeResults;
     private @Nullable String keyspaceName;
@@ -80,6 +81,10 @@ public final class Session {
         return responses;
     }
 
+    AdmissionGate.Queue getAdmissionQueue() {
+        return admissionQueue;
+    }
+
     /** A small statement waits behind no large one, of any connection. */
     ResultQueue getResultQueue(long byteCount) {
         return byteCount <= MemoryPool.RESULT.getMaxLocalBytes() ? smallResults : largeResults;
@@ -90,6 +95,7 @@ public final class Session {
         responses.close();
         smallResults.close();
         largeResults.close();
+        shard.getAdmissionGate().scheduleStart();
     }
 
     /** Returns the outcome of a statement whose client has left. */

@@ -23,11 +23,11 @@ public final class StatementContext {
     static final String DEFAULT_DESCRIPTION = "statement";
 
     private static final Logger LOGGER = LoggerFactory.getLogger(StatementContext.class);
-    private static final int MAX_EXEMPT_REQUEST_COUNT = 16;
 
     private final Session session;
     private final int streamId;
     private final long arrivalNanos;
+    private final long waitNanos;
     private final StatementMemory memory;
     private QueryOptions options = QueryOptions.DEFAULT;
     private RequestKind kind = RequestKind.OTHER;
@@ -39,26 +39,14 @@ public final class StatementContext {
     private boolean hasPassedClockCheck;
     private WriteGate.@Nullable Delayed lastDelay;
 
-    public StatementContext(Session session, int streamId) {
+    /** @param waitNanos the time at the {@link AdmissionGate}. It precedes the arrival, and counts only in the reported latency */
+    public StatementContext(Session session, int streamId, long waitNanos) {
+        this.waitNanos = waitNanos;
         this.session = session;
         this.streamId = streamId;
         arrivalNanos = session.getShard().getLoop().getClock().getMonotonicNanos();
         memory = new StatementMemory(session);
         session.addInFlightCount(1);
-    }
-
-    /**
-     * Answers Overloaded and returns false if the shard has too many requests in flight. This must cost far less than
-     * serving one. A connection that has carried no read or write, such as a driver's control connection, is exempt
-     * while it has few of its own.
-     */
-    public boolean tryAdmit() {
-        boolean isExempt = !session.hasAccessedData() && session.getInFlightCount() <= MAX_EXEMPT_REQUEST_COUNT;
-        if (isExempt || session.getShard().tryAdmit(session.getInFlightCount(), arrivalNanos)) {
-            return true;
-        }
-        refuse(new CqlException(ErrorCode.OVERLOADED, "Too many requests in flight; nothing was executed"));
-        return false;
     }
 
     public void setOptions(QueryOptions newOptions) {
@@ -141,7 +129,7 @@ public final class StatementContext {
         session.getResponses().endFrame();
         session.addInFlightCount(-1);
         memory.release(false);
-        session.getShard().recordRequest(kind, error, arrivalNanos, attemptStartNanos, description, token);
+        session.getShard().recordRequest(kind, error, arrivalNanos - waitNanos, attemptStartNanos, description, token);
     }
 
     /** Passes a write through the shard's gate, which orders it by clientTimestampMicros. */

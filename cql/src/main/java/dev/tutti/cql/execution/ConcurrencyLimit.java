@@ -1,0 +1,82 @@
+package dev.tutti.cql.execution;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * How many requests a shard runs at once. A burst or a stall may run maxCount. Once requests have to wait, more
+ * concurrency adds latency and no goodput, so the limit is at most {@link #OVERLOADED_COUNT}. It falls further while
+ * requests are slow or replicas refuse them. See journal/design/overload.md. Not thread-safe.
+ */
+final class ConcurrencyLimit {
+    static final int OVERLOADED_COUNT = 1024;
+    static final int MIN_COUNT = 128;
+    static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+    static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** A period is congested if more than one request in this many was slow. */
+    private static final int SLOW_SHARE_DIVISOR = 10;
+
+    /** Likewise for refusals, which waste the work of the other replicas. */
+    private static final int REFUSED_SHARE_DIVISOR = 50;
+
+    /** A period changes the limit by this fraction of it. */
+    private static final int STEP_DIVISOR = 4;
+
+    private final int maxCount;
+    private int count;
+    private long periodStartNanos;
+    private long requestCount;
+    private long slowCount;
+    private long refusedCount;
+    private boolean hasWaitedInPeriod;
+
+    ConcurrencyLimit(int maxCount, long nowNanos) {
+        this.maxCount = maxCount;
+        count = maxCount;
+        periodStartNanos = nowNanos;
+    }
+
+    int getCount() {
+        return count;
+    }
+
+    int getMaxCount() {
+        return maxCount;
+    }
+
+    /** Records that a request is waiting for the limit. */
+    void recordWait() {
+        hasWaitedInPeriod = true;
+        count = Math.min(count, OVERLOADED_COUNT);
+    }
+
+    /** Other failures than refusals are not recorded: a timeout may come from an unreachable replica. */
+    void recordSuccess(long latencyNanos, long nowNanos) {
+        slowCount += latencyNanos > SLOW_NANOS ? 1 : 0;
+        countRequest(nowNanos);
+    }
+
+    /** Records that a running request has ended with Overloaded. */
+    void recordRefusal(long nowNanos) {
+        refusedCount++;
+        countRequest(nowNanos);
+    }
+
+    private void countRequest(long nowNanos) {
+        requestCount++;
+        if (nowNanos - periodStartNanos < PERIOD_NANOS) {
+            return;
+        }
+        if (slowCount * SLOW_SHARE_DIVISOR > requestCount || refusedCount * REFUSED_SHARE_DIVISOR > requestCount) {
+            count = Math.clamp(count - count / STEP_DIVISOR, MIN_COUNT, OVERLOADED_COUNT);
+        } else {
+            count = hasWaitedInPeriod ? Math.min(count + count / STEP_DIVISOR, OVERLOADED_COUNT) : maxCount;
+        }
+        count = Math.min(count, maxCount);
+        periodStartNanos = nowNanos;
+        requestCount = 0;
+        slowCount = 0;
+        refusedCount = 0;
+        hasWaitedInPeriod = false;
+    }
+}

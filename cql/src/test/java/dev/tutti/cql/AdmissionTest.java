@@ -1,0 +1,138 @@
+package dev.tutti.cql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.datastax.oss.protocol.internal.Message;
+import com.datastax.oss.protocol.internal.request.Options;
+import com.datastax.oss.protocol.internal.request.Query;
+import com.datastax.oss.protocol.internal.response.Error;
+import com.datastax.oss.protocol.internal.response.Supported;
+import com.datastax.oss.protocol.internal.response.result.Void;
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.memory.MemoryPool;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The shard runs 10 writes at once, each for 10 ms, so it serves one per millisecond. */
+class AdmissionTest {
+    private static final int LIMIT = 10;
+    private static final Duration WRITE_DELAY = Duration.ofMillis(10);
+    private static final Query INSERT = new Query("INSERT INTO t (k) VALUES (1)");
+
+    private final TestNode node =
+            new TestNode(TestNode.createSettings(1 << 20, 1 << 10, LIMIT, 1 << 20, 1 << 20), 20 << 20);
+    private final TestClient client = node.connect();
+    private final TestClient other = node.connect();
+
+    @BeforeEach
+    void createTable() {
+        client.run("CREATE TABLE t (k int PRIMARY KEY)", INSERT.query);
+        other.run(INSERT.query);
+        node.data.getMutations().clear();
+        node.data.setFixedDelay(WRITE_DELAY);
+    }
+
+    @AfterEach
+    void checkNothingIsHeld() {
+        node.simulation.runFor(Duration.ofSeconds(1));
+        assertThat(node.service.getInFlightCount()).isZero();
+        assertThat(node.loop.getMemory().getReservedBytes(MemoryPool.REQUEST)).isZero();
+    }
+
+    @Test
+    void servesBurstBeyondTheLimitWithoutExceedingIt() {
+        sendWrites(client, 300);
+
+        node.simulation.runFor(WRITE_DELAY.multipliedBy(3).dividedBy(2));
+
+        assertThat(client.getConnection().getInFlightCount()).isEqualTo(300 - LIMIT);
+        assertThat(client.receiveAll()).hasSize(300).hasOnlyElementsOfType(Void.class);
+    }
+
+    @Test
+    void refusesWhatHasWaitedForHalfASecondWithoutExecutingIt() {
+        sendWrites(client, 1_500);
+
+        node.simulation.runFor(Duration.ofMillis(550));
+
+        assertThat(client.getConnection().getInFlightCount()).isZero();
+        List<Message> responses = client.receiveAll();
+        assertThat(responses).hasSize(1_500);
+        assertThat(node.data.getMutations()).hasSizeBetween(480, 520);
+        assertThat(responses)
+                .filteredOn(Error.class::isInstance)
+                .hasSize(1_500 - node.data.getMutations().size())
+                .allSatisfy(error -> assertThat(TestClient.formatError(error)).startsWith("OVERLOADED"));
+    }
+
+    @Test
+    void startsRequestOfLightClientAtOnce() {
+        sendWrites(client, 1_500);
+        long startNanos = node.loop.getClock().getMonotonicNanos();
+
+        assertThat(other.call(INSERT)).isInstanceOf(Void.class);
+
+        assertThat(node.loop.getClock().getMonotonicNanos() - startNanos).isLessThan(WRITE_DELAY.toNanos() * 3 / 2);
+    }
+
+    @Test
+    void sharesEquallyBetweenConnectionsWithUnequalBacklogs() {
+        sendWrites(client, 3_000);
+        sendWrites(other, 600);
+
+        assertThat(other.receiveAll()).filteredOn(Void.class::isInstance).hasSizeBetween(230, 270);
+        assertThat(client.receiveAll()).filteredOn(Void.class::isInstance).hasSizeBetween(230, 270);
+    }
+
+    @Test
+    void answersHeartbeatAheadOfWaitingRequests() {
+        sendWrites(client, 100);
+
+        assertThat(client.call(Options.INSTANCE)).isInstanceOf(Supported.class);
+    }
+
+    @Test
+    void keepsQueueMemoryForOtherConnectionsWhenOneFillsIt() {
+        sendWrites(client, 20_000);
+        assertThat(client.getConnection().getInFlightCount()).isLessThan(10_000);
+
+        sendWrites(other, 100);
+
+        assertThat(other.receiveAll()).hasSize(100).hasOnlyElementsOfType(Void.class);
+        assertThat(client.receiveAll()).hasSize(20_000);
+    }
+
+    @Test
+    void dropsWaitingRequestsOfClientThatHasLeft() {
+        sendWrites(client, 100);
+
+        client.getConnection().close();
+        node.simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(node.data.getMutations()).hasSize(LIMIT);
+    }
+
+    @Test
+    void startsNoWaitingRequestWhileClientDoesNotReadItsResponses() {
+        sendWrites(client, 100);
+        CompletableFuture<java.lang.Void> writability = client.stall();
+        node.simulation.runFor(Duration.ofMillis(100));
+        assertThat(node.data.getMutations()).hasSize(LIMIT);
+
+        writability.complete(null);
+
+        assertThat(client.receiveAll()).hasSize(100).hasOnlyElementsOfType(Void.class);
+    }
+
+    private static void sendWrites(TestClient sender, int count) {
+        var frames = new ByteWriter();
+        for (int streamId = 0; streamId < count; streamId++) {
+            frames.writeBytes(sender.encode(streamId, INSERT));
+        }
+        sender.send(frames.toByteArray());
+    }
+}
