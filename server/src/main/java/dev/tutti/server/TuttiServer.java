@@ -30,7 +30,6 @@ import dev.tutti.server.monitoring.NodeMonitor;
 import dev.tutti.server.monitoring.StatusCollector;
 import dev.tutti.server.runtime.DiskFileSystem;
 import dev.tutti.server.runtime.Linux;
-import dev.tutti.server.runtime.ProcessorAffinity;
 import dev.tutti.server.runtime.Sockets;
 import dev.tutti.server.runtime.ThreadPriorities;
 import dev.tutti.server.tuning.HeapTuner;
@@ -392,20 +391,14 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, StartupLis
                 && cluster.getMetadata().getNodes().stream()
                         .noneMatch(node -> cluster.getLiveness().getNodeStatus(node.id()) == NodeStatus.SERVING);
         // With few processors, catching up comes first, because the warm-up would take the CPU time of its threads.
-        boolean isBesideCatchUp =
-                demand.needsCompiledCode() && stack.getAffinity().hasSpareProcessors();
-        if (isBesideCatchUp) {
-            ThreadPriorities.demoteJvmWorkers(ProcessorAffinity.NONE);
-        }
         if (demand.needsCompiledCode()
-                ? isBesideCatchUp || stopSignal.awaitCompletion(readability)
+                ? stack.getAffinity().hasSpareProcessors() || stopSignal.awaitCompletion(readability)
                 : stack.getAffinity().isActive() && !endsOutage) {
             var _ = WarmUp.run(
                     configuration,
                     demand,
                     WarmUp.computeDeadlineNanos(configuration, demand, startNanos),
                     dataDirectory.getPath().resolve("warm-up"),
-                    isBesideCatchUp || (demand.isJoining() && demand.needsCompiledCode()),
                     () -> stopSignal.isRaised() || state != ProcessState.STARTING);
         }
     }

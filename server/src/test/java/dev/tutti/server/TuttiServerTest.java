@@ -290,7 +290,6 @@ class TuttiServerTest {
                 new Demand(Double.MAX_VALUE, false),
                 computeDistantDeadline(),
                 scratchDirectory,
-                true,
                 () -> checkCount.incrementAndGet() > 100);
 
         assertThat(requestCount).isPositive();
@@ -315,7 +314,6 @@ class TuttiServerTest {
                         new Demand(0, false),
                         computeDistantDeadline(),
                         scratchDirectory,
-                        false,
                         () -> false))
                 .isPositive();
         assertThat(scratchDirectory).doesNotExist();

@@ -34,6 +34,8 @@ public final class ThreadPriorities {
     private static final List<String> JVM_WORKER_PREFIXES =
             List.of("C2 Compiler", "ZWorker", "ZDriver", "Shenandoah GC");
 
+    private static final List<String> COMPILER_PREFIXES = List.of("C1 Compiler", "C2 Compiler");
+
     // The layout of struct sched_attr.
     private static final int ATTRIBUTES_BYTES = 48;
     private static final int POLICY_OFFSET = 4;
@@ -76,8 +78,8 @@ public final class ThreadPriorities {
     }
 
     /**
-     * Moves the optimizing compiler and the concurrent collector to the background, and them and the fast compiler off
-     * the loops' processors. Threads that they start inherit that.
+     * Moves the optimizing compiler and the concurrent collector to the background and off the loops' processors. With
+     * spare processors both compilers move, and keep their priority. Threads that they start inherit that.
      */
     public static void demoteJvmWorkers(ProcessorAffinity affinity) {
         if (!Linux.IS_AVAILABLE) {
@@ -87,10 +89,11 @@ public final class ThreadPriorities {
             for (Path thread : threads.toList()) {
                 String name = Files.readString(thread.resolve("comm"));
                 int threadId = Integer.parseInt(thread.getFileName().toString());
-                if (JVM_WORKER_PREFIXES.stream().anyMatch(name::startsWith)) {
-                    setPriority(threadId, Priority.BACKGROUND);
+                if (affinity.hasSpareProcessors() && COMPILER_PREFIXES.stream().anyMatch(name::startsWith)) {
+                    // A loop takes the lock of the compilers' queue, and would wait behind those that get no processor.
                     affinity.restrictWorker(threadId);
-                } else if (name.startsWith("C1 Compiler") && affinity.hasSpareProcessors()) {
+                } else if (JVM_WORKER_PREFIXES.stream().anyMatch(name::startsWith)) {
+                    setPriority(threadId, Priority.BACKGROUND);
                     affinity.restrictWorker(threadId);
                 }
             }

@@ -16,7 +16,7 @@ import java.util.UUID;
 final class SyntheticLoad {
     private static final int PARTITION_COUNT = 4_096;
     private static final int ROWS_PER_PARTITION = 64;
-    private static final int MAX_BATCH_SIZE = 48;
+    private static final int MAX_BATCH_SIZE = 128;
     private static final int MAX_TEXT_LENGTH = 160;
     private static final int REQUESTS_PER_REQUEST_AT_ALL = 32;
 

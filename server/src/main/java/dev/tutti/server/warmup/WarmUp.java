@@ -50,7 +50,7 @@ public final class WarmUp {
      *
      * @param requestsPerSecond of clients. A lighter load needs less compiled code, and so less time
      * @param isJoining whether the node is about to get its first ranges. Requests wait for it from then on, so under
-     *     any load it may take the whole timeout
+     *     any load it may take the whole timeout, at a low priority
      */
     public record Demand(double requestsPerSecond, boolean isJoining) {
         public boolean needsCompiledCode() {
@@ -77,7 +77,6 @@ public final class WarmUp {
     /**
      * Blocks until about deadlineNanos at most. A failure is logged, since the node works without this.
      *
-     * @param isLowPriority whether the scratch cluster yields to the real node, which has work meanwhile
      * @return the number of synthetic requests that succeeded, or 0 after a failure
      */
     public static long run(
@@ -85,10 +84,10 @@ public final class WarmUp {
             Demand demand,
             long deadlineNanos,
             Path scratchDirectory,
-            boolean isLowPriority,
             BooleanSupplier isCancelled) {
         BooleanSupplier isOver = () -> isCancelled.getAsBoolean() || hasPassed(deadlineNanos);
         LOGGER.info("Warming up on a scratch cluster before opening the client port");
+        boolean isLowPriority = demand.isJoining() && demand.needsCompiledCode();
         try (var cluster = new ScratchCluster(scratchDirectory, configuration, isLowPriority)) {
             var load = new SyntheticLoad(cluster.start(deadlineNanos));
             long requestCount = load.runBatches();
