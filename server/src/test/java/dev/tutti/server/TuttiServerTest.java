@@ -310,11 +310,7 @@ class TuttiServerTest {
         Path scratchDirectory = directory.resolve("scratch");
 
         assertThat(WarmUp.run(
-                        configuration,
-                        new Demand(0, false),
-                        computeDistantDeadline(),
-                        scratchDirectory,
-                        () -> false))
+                        configuration, new Demand(0, false), computeDistantDeadline(), scratchDirectory, () -> false))
                 .isPositive();
         assertThat(scratchDirectory).doesNotExist();
     }
