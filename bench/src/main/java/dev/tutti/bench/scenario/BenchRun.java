@@ -150,7 +150,7 @@ public final class BenchRun {
         double startSeconds = elapsedSeconds;
         while (phaseWindows.size() < minWindowCount || !isFinished.getAsBoolean()) {
             // Reading counters must not delay the window, so a slow or failed read leaves them out.
-            Future<Map<String, Double>> counters = startTask(() -> System.getenv("NO_COUNTERS") == null ? cluster.readCounters() : Map.<String, Double>of());
+            Future<Map<String, Double>> counters = startTask(cluster::readCounters);
             Sample sample = load.takeSample(window);
             counters.cancel(true);
             explainSeconds(load.getTail());

@@ -44,21 +44,18 @@ public final class RackOutage implements ClusterControl, AutoCloseable {
 
     @Override
     public void kill() throws InterruptedException {
-        output.println("EVENT kill " + System.currentTimeMillis());
         output.println("Killing " + rack + " with SIGKILL: " + cluster.getRack(rack));
         LocalCluster.kill(cluster.getRack(rack));
     }
 
     @Override
     public void restart() throws IOException, InterruptedException {
-        output.println("EVENT restart " + System.currentTimeMillis());
         output.println("Restarting " + rack + ". No repair command is given.");
         LocalCluster.start(cluster.getRack(rack));
     }
 
     @Override
     public BootstrapResult addNode() throws IOException, InterruptedException {
-        output.println("EVENT kill " + System.currentTimeMillis());
         output.println("Starting another node.");
         long startNanos = System.nanoTime();
         LocalNode node = cluster.addNode();
@@ -133,7 +130,6 @@ public final class RackOutage implements ClusterControl, AutoCloseable {
                 var request = new Stall.Request(stallEndMicros.getOrDefault(node.getAddress(), 0L));
                 for (Stall stall :
                         nodeClient.call(AdminEndpoint.STALLS, request).stalls()) {
-                    output.println("STALL " + node.getAddress() + " " + stall.startMicros() + " " + stall.durationMicros() + " " + stall.thread() + " " + stall.cause() + " " + stall.task());
                     stallEndMicros.merge(node.getAddress(), stall.computeEndMicros(), Math::max);
                     result.add(new ObservedStall(
                             describeStall(node, stall),

@@ -172,10 +172,7 @@ final class LoopThread {
      */
     long runTimed(Object name, Runnable task) {
         long nowNanos = System.nanoTime();
-        if (firstTaskNanos == NO_TIME) {
-            firstTaskNanos = nowNanos;
-            busySinceNanos = nowNanos;
-        }
+        firstTaskNanos = firstTaskNanos == NO_TIME ? nowNanos : firstTaskNanos;
         long startNanos = nowNanos - recordedNanos;
         task.run();
         nowNanos = System.nanoTime();
@@ -193,7 +190,6 @@ final class LoopThread {
         ThreadPriorities.setCurrentThreadPriority(false);
         try (probe) {
             probe.open();
-            startWatchdog();
             while (!isStopped) {
                 runIteration();
             }
@@ -210,37 +206,6 @@ final class LoopThread {
             poller.runNow();
         }
         loops.forEach(loop -> loop.getIoLoop().finishTasks());
-    }
-
-    private volatile long busySinceNanos;
-
-    private void startWatchdog() throws java.io.IOException {
-        String file = System.getenv("WATCH");
-        if (file == null || !thread.getName().startsWith("tutti-shard")) {
-            return;
-        }
-        java.nio.file.Path task = java.nio.file.Path.of("/proc/thread-self").toRealPath();
-        Thread.ofPlatform().daemon().name("watchdog").start(() -> {
-            try (var output = new java.io.FileOutputStream(file, true)) {
-                while (true) {
-                    java.util.concurrent.locks.LockSupport.parkNanos(1_000_000);
-                    long since = busySinceNanos;
-                    if (since != 0 && System.nanoTime() - since > 1_200_000) {
-                        long millis = System.currentTimeMillis();
-                        String stat = java.nio.file.Files.readString(task.resolve("stat"));
-                        var line = new StringBuilder().append(millis).append(' ').append(ProcessHandle.current().pid()).append(' ')
-                                .append(stat.charAt(stat.lastIndexOf(')') + 2)).append(':').append(java.nio.file.Files.readString(task.resolve("wchan")));
-                        boolean isRunning = stat.charAt(stat.lastIndexOf(')') + 2) == 'R';
-                        for (StackTraceElement frame : isRunning && System.getenv("RUNNING") == null ? new StackTraceElement[0] : thread.getStackTrace()) {
-                            line.append(' ').append(frame.getClassName()).append('.').append(frame.getMethodName());
-                        }
-                        output.write(line.append('\n').toString().getBytes(java.nio.charset.StandardCharsets.UTF_8));
-                    }
-                }
-            } catch (java.io.IOException _) {
-                // The thread has ended.
-            }
-        });
     }
 
     private void runIteration() {
@@ -265,7 +230,6 @@ final class LoopThread {
         long busyNanos = Math.max(0, usedNanos - spunNanos);
         iterationStartCpuNanos = cpuNanos;
         long endNanos = System.nanoTime();
-        busySinceNanos = 0;
         stallDetector.recordIteration(startNanos, endNanos, busyNanos, endNanos - backgroundStartNanos);
         policy.handleIterationEnd(
                 this,

@@ -1,8 +1,6 @@
 package dev.tutti.server.runtime;
 
-import dev.tutti.core.Experiment;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
@@ -13,7 +11,6 @@ import java.util.function.BiFunction;
  * journal/design/shard-threads.md. Thread-safe.
  */
 public final class ShardThreads {
-    static final BitSet ALL = Linux.getAffinity();
     private final List<LoopThread> threads = new ArrayList<>();
     private final List<NettyEventLoop> loops = new ArrayList<>();
     private final ThreadCountPolicy countPolicy;
@@ -22,7 +19,6 @@ public final class ShardThreads {
     /** Confined to its thread. */
     private final class ThreadState implements LoopThread.Policy {
         private final int index;
-        private long lastPin;
         private final Pacer pacer = new Pacer();
         private final SpinPolicy spinPolicy = new SpinPolicy(System.nanoTime());
 
@@ -33,20 +29,8 @@ public final class ShardThreads {
         @Override
         public void handleIterationEnd(LoopThread thread, Iteration iteration) {
             spinPolicy.recordIteration(iteration);
-            boolean favorsLatency = hasSpareProcessors && !spinPolicy.isContended() && Experiment.get("old", 0) == 0;
-            long pin = Experiment.get("pin", 0);
-            if (pin != lastPin && hasSpareProcessors) {
-                lastPin = pin;
-                var mask = new BitSet();
-                mask.set(ALL.stream().toArray()[index % ALL.cardinality()]);
-                Linux.setAffinity(0, pin == 0 ? ALL : mask);
-            }
-            int fixed = (int) Math.min(loops.size(), Experiment.get("t", 0));
-            if (fixed > 0) {
-                if (fixed != getActiveCount()) {
-                    setActiveCount(fixed);
-                }
-            } else if (countPolicy.recordIteration(index, iteration, favorsLatency)) {
+            boolean favorsLatency = hasSpareProcessors && !spinPolicy.isContended();
+            if (countPolicy.recordIteration(index, iteration, favorsLatency)) {
                 threads.forEach(each -> each.getPoller().wakeup());
             }
             int threadCount = getActiveCount();
@@ -55,7 +39,7 @@ public final class ShardThreads {
                     thread.moveLoop(loops.get(shard), threads.get(shard % threadCount));
                 }
             }
-            thread.setSpinNanos(favorsLatency && Experiment.get("spin", 1) > 0 ? spinPolicy.getSpinNanos() : 0);
+            thread.setSpinNanos(favorsLatency ? spinPolicy.getSpinNanos() : 0);
             long pauseNanos = pacer.computePauseNanos(iteration);
             // With several threads a request would wait for a pause at each hop between them.
             if (pauseNanos > 0 && threadCount == 1 && !favorsLatency) {

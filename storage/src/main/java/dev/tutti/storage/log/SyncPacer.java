@@ -1,6 +1,5 @@
 package dev.tutti.storage.log;
 
-import dev.tutti.core.Experiment;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -67,10 +66,6 @@ final class SyncPacer {
         stallIntervalNanos += GAIN * Math.max(0, Math.min(durationNanos, MAX_STALL_NANOS) - thresholdNanos);
         // A lone writer gains nothing by waiting for others.
         double batchingNanos = hasConcurrentWrites ? minIntervalNanos + fillIntervalNanos : 0;
-        long forced = Experiment.get("sync", -1);
-        if (forced >= 0) {
-            return forced * 1000 - durationNanos;
-        }
         return (long) (batchingNanos + stallIntervalNanos) - durationNanos;
     }
 }
