@@ -56,6 +56,7 @@ so it is now polled without a ballot.
 
 The rule for TTLs first made every statement wait for 2 s after an expiry. That is the Java driver's whole timeout, and clients poll for a lease exactly then.
 An update that replaces the expired cells needs no wait, since no later statement can find them live.
+That was not enough: the wait [never ended](../bugs/cql/steady-expiry-starves-conditions.md) in a partition with an expiry every second. A round now stores its time with its accept.
 
 ## Measurements
 

@@ -43,6 +43,7 @@ public final class TransactionWorkload {
     private static final String TABLE = SimulatedCluster.KEYSPACE + "." + TABLE_NAME;
     private static final int OPERATIONS_PER_KEY = 30;
     private static final int OPERATIONS_PER_DELETION = 400;
+    private static final int OPERATIONS_PER_HEARTBEAT = 40;
     private static final long MAX_CLIENT_SKEW_MICROS = TimeUnit.MILLISECONDS.toMicros(500);
     private static final int NO_TABLE = 0;
 
@@ -162,10 +163,12 @@ public final class TransactionWorkload {
             administer(
                     node,
                     "CREATE TABLE IF NOT EXISTS " + TABLE
-                            + " (key int PRIMARY KEY, holder int, log list<int>) WITH gc_grace_seconds = "
+                            + " (key int PRIMARY KEY, holder int, log list<int>, heartbeat int) WITH gc_grace_seconds = "
                             + cluster.getLayout().graceSeconds());
         } else if (random.nextInt(OPERATIONS_PER_DELETION) == 0) {
             administer(node, (random.nextBoolean() ? "TRUNCATE " : "DROP TABLE ") + TABLE);
+        } else if (random.nextInt(OPERATIONS_PER_HEARTBEAT) == 0) {
+            writeHeartbeat(node, key);
         } else if (random.nextInt(3) == 0) {
             var _ = readRegister(node, key);
         } else {
@@ -177,6 +180,12 @@ public final class TransactionWorkload {
         // The clients' timestamps may be ahead of the present, and a statement older than a write is refused.
         long timestamp = cluster.getTrueWallMicros() + MAX_CLIENT_SKEW_MICROS;
         var _ = execute(node, text, client -> client.execute(ConsistencyLevel.QUORUM, text, timestamp), _ -> {});
+    }
+
+    /** The rounds on a row with an expiring value read it twice, and store their time. */
+    private void writeHeartbeat(SimulatedNode node, int key) {
+        String text = "UPDATE " + TABLE + " USING TTL 1 SET heartbeat = 1 WHERE key = " + key;
+        var _ = execute(node, text, client -> client.execute(ConsistencyLevel.ONE, text), _ -> {});
     }
 
     private void updateRegister(SimulatedNode node, int key) {

@@ -16,20 +16,23 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * A partition's Paxos state, which is one row of {@link InternalTable#BALLOTS}. Each atom's timestamp is its ballot, so
+ * A partition's Paxos state in {@link InternalTable#BALLOTS}. Each atom's timestamp is its ballot, so
  * the ordinary merge keeps the highest of each, and the ordinary purge removes the row.
  *
  * <pre>
  * row tombstone    the commit marker: a QUORUM has every update that was decided up to this ballot
  * promise cell     no lower ballot is accepted
  * proposal cell    the accepted update's rows, which may be none
+ * static row       an atom that expires at judgedSeconds; the commit marker does not cover it
  * </pre>
  *
  * @param promisedBallot the highest of all three ballots
  * @param acceptedBallot {@link #NO_BALLOT} unless it is above committedBallot
+ * @param judgedSeconds the time at which an accepted round has judged expiries, or {@link #NO_TIME}
  */
-record BallotRow(long promisedBallot, long committedBallot, long acceptedBallot, byte[] proposal) {
+record BallotRow(long promisedBallot, long committedBallot, long acceptedBallot, byte[] proposal, long judgedSeconds) {
     static final long NO_BALLOT = 0;
+    static final long NO_TIME = 0;
 
     private static final int PROMISE_COLUMN = Atoms.FIRST_USER_COLUMN;
     private static final int PROPOSAL_COLUMN = PROMISE_COLUMN + 1;
@@ -52,6 +55,11 @@ record BallotRow(long promisedBallot, long committedBallot, long acceptedBallot,
     /** Returns the row that records a vote. */
     static byte[] encodeVote(VoteMessage vote, RowListWriter writer) {
         writer.output().clear();
+        if (vote.judgedSeconds() != NO_TIME) {
+            writer.beginRow(RowKeys.getStaticKey());
+            writer.writeCell(Atoms.ROW_MARKER_COLUMN, null, vote.ballot(), vote.judgedSeconds(), Bytes.EMPTY, 0, 0);
+            writer.endRow();
+        }
         writer.beginRow(ROW_KEY);
         if (vote.committedBallot() != NO_BALLOT) {
             writer.writeTombstone(Atoms.ROW_TOMBSTONE_COLUMN, null, vote.committedBallot());
@@ -71,9 +79,14 @@ record BallotRow(long promisedBallot, long committedBallot, long acceptedBallot,
         long committedBallot = knownCommittedBallot;
         long acceptedBallot = NO_BALLOT;
         byte[] proposal = Bytes.EMPTY;
+        long judgedSeconds = NO_TIME;
         var atom = new AtomCursor();
         for (RowCursor row = new RowCursor().reset(rows); row.next(); ) {
             for (atom.reset(row); atom.next(); ) {
+                if (!row.isRegular()) {
+                    judgedSeconds = atom.expirySeconds();
+                    continue;
+                }
                 promisedBallot = Math.max(promisedBallot, atom.timestamp());
                 if (atom.isTombstone()) {
                     committedBallot = Math.max(committedBallot, atom.timestamp());
@@ -83,17 +96,19 @@ record BallotRow(long promisedBallot, long committedBallot, long acceptedBallot,
                 }
             }
         }
-        return new BallotRow(promisedBallot, committedBallot, acceptedBallot, proposal);
+        return new BallotRow(promisedBallot, committedBallot, acceptedBallot, proposal, judgedSeconds);
     }
 
     void writeTo(ByteWriter output) {
         output.writeLong(promisedBallot)
                 .writeLong(committedBallot)
                 .writeVarLong(acceptedBallot)
-                .writeSizedBytes(proposal);
+                .writeSizedBytes(proposal)
+                .writeVarLong(judgedSeconds);
     }
 
     static BallotRow readFrom(ByteReader input) {
-        return new BallotRow(input.readLong(), input.readLong(), input.readVarLong(), input.readSizedBytes());
+        return new BallotRow(
+                input.readLong(), input.readLong(), input.readVarLong(), input.readSizedBytes(), input.readVarLong());
     }
 }

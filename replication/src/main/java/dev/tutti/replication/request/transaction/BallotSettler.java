@@ -5,6 +5,7 @@ import dev.tutti.cluster.metadata.InternalTable;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.AtomCursor;
+import dev.tutti.core.data.Atoms;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.Tokens;
 import dev.tutti.core.memory.MemoryPool;
@@ -151,7 +152,7 @@ final class BallotSettler {
             }
             while (scanner.nextRow()) {
                 for (atom.reset(scanner.getRow()); atom.next(); ) {
-                    if (!atom.isTombstone()) {
+                    if (atom.columnId() >= Atoms.FIRST_USER_COLUMN) {
                         openBallots.merge(BallotRow.toBaseKey(scanner.getPartitionKey()), atom.timestamp(), Math::max);
                     }
                 }

@@ -54,6 +54,11 @@ final class PaxosRound implements RequestCallback<VoteRequest> {
     /** Whether the proposal is that of an earlier round, so that the statements still wait. */
     private boolean isRecovery;
 
+    /** The time of an earlier round until isClockConfirmed, and then this round's. The accept stores it. */
+    private long judgedSeconds = BallotRow.NO_TIME;
+
+    private boolean isClockConfirmed;
+
     private int pendingReadCount;
     private @Nullable RequestFailure readFailure;
 
@@ -127,6 +132,7 @@ final class PaxosRound implements RequestCallback<VoteRequest> {
             promisedBallot = Math.max(promisedBallot, ballots.promisedBallot());
             latest = ballots.acceptedBallot() > latest.acceptedBallot() ? ballots : latest;
             refusalHorizon = Math.max(refusalHorizon, reply.refusalHorizon());
+            judgedSeconds = Math.max(judgedSeconds, ballots.judgedSeconds());
         }
         boolean hasOpenProposal = latest.acceptedBallot() > committedBallot;
         // The proposer of an open promise may have been given up for dead, and must not succeed after this round.
@@ -224,28 +230,57 @@ final class PaxosRound implements RequestCallback<VoteRequest> {
     }
 
     private void checkClock() {
-        if (!requireNonNull(reads).hasExpiringAtom()) {
-            evaluate(false);
+        if (isClockConfirmed || !requireNonNull(reads).hasExpiryUntil(Long.MAX_VALUE)) {
+            evaluate();
             return;
         }
         PauseGuard pauseGuard = transactions.context().pauseGuard;
         pauseGuard.checkClockUnlessIsolated(pauseGuard.readWallOriginMicros(), verdict -> {
             if (verdict == PauseGuard.Verdict.CONFIRMED) {
-                evaluate(true);
+                chooseTime();
             } else {
                 refuseStatements(UNTRUSTED_CLOCK);
             }
         });
     }
 
-    private void evaluate(boolean isClockConfirmed) {
+    /**
+     * Correct clocks disagree on a value that expires about now. So the round takes no earlier time than its
+     * predecessors, reads at that time, and has it accepted before it answers. No later round then finds the value live.
+     */
+    private void chooseTime() {
         RequestTime time = transactions.timeService().readRequestTime();
-        if (time == null || (isClockConfirmed && time.isUncertain())) {
+        if (time == null || time.isUncertain()) {
             refuseStatements(UNTRUSTED_CLOCK);
             return;
         }
-        var evaluation =
-                new RoundEvaluation(transactions, queue, requireNonNull(reads), time, isClockConfirmed, refusalHorizon);
+        isClockConfirmed = true;
+        long latestSeconds = transactions.getLatestSeconds(time);
+        // A time beyond latestSeconds is from before a correction of the clocks.
+        judgedSeconds = judgedSeconds > latestSeconds ? time.getSeconds() : Math.max(judgedSeconds, time.getSeconds());
+        if (!requireNonNull(reads).hasExpiryUntil(latestSeconds)) {
+            evaluate();
+        } else if (requireNonNull(prepare).getBallot() == BallotRow.NO_BALLOT) {
+            startOverWithPromise();
+        } else {
+            reads = reads.copyAt(statements, judgedSeconds);
+            readAgain();
+        }
+    }
+
+    private void evaluate() {
+        RequestTime time = transactions.timeService().readRequestTime();
+        if (time == null) {
+            refuseStatements(UNTRUSTED_CLOCK);
+            return;
+        }
+        var evaluation = new RoundEvaluation(
+                transactions,
+                queue,
+                requireNonNull(reads),
+                time,
+                isClockConfirmed ? judgedSeconds : BallotRow.NO_TIME,
+                refusalHorizon);
         var evaluated = new ArrayList<QueuedStatement>(statements.size());
         for (QueuedStatement statement : statements) {
             if (evaluation.tryEvaluate(statement)) {
@@ -264,7 +299,7 @@ final class PaxosRound implements RequestCallback<VoteRequest> {
         stage = Stage.ACCEPTING;
         proposal = rows;
         VoteRequest.createAccept(
-                        transactions, queue.key, requireNonNull(prepare).getBallot(), rows, this)
+                        transactions, queue.key, requireNonNull(prepare).getBallot(), rows, judgedSeconds, this)
                 .start();
     }
 

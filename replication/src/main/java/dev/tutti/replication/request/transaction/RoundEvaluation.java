@@ -10,6 +10,8 @@ import dev.tutti.core.data.Atoms;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.ReadResultBuilder;
+import dev.tutti.core.data.RowCursor;
+import dev.tutti.core.data.RowListWriter;
 import dev.tutti.replication.replica.ReplicaStatus;
 import dev.tutti.replication.request.ConditionEvaluator;
 import dev.tutti.replication.request.ConditionalUpdate;
@@ -25,34 +27,31 @@ final class RoundEvaluation {
     /** An update also uses the timestamp before its own, for the tombstone of a collection that it replaces. */
     private static final int TIMESTAMP_STEP = 2;
 
-    private static final RequestFailure OUTDATED_TIME = new RequestFailure.Unavailable(
-            1,
-            0,
-            "a value has expired since the SERIAL read began, or the coordinator's clock is behind; repeat the read");
-
     private final TransactionContext transactions;
     private final PartitionQueue queue;
     private final RoundReads reads;
     private final RequestTime time;
     private final boolean isClockConfirmed;
+    private final long nowSeconds;
     private final long refusalHorizon;
     private final long clusterMicros;
     private byte[] proposal = Bytes.EMPTY;
     private long lastTimestamp = Atoms.NO_DELETION;
 
-    /** @param time read after the promises, so that no earlier round has judged an expiry by a later time */
+    /** @param judgedSeconds the time that decides expiry, or {@link BallotRow#NO_TIME} if no value in reads can expire */
     RoundEvaluation(
             TransactionContext transactions,
             PartitionQueue queue,
             RoundReads reads,
             RequestTime time,
-            boolean isClockConfirmed,
+            long judgedSeconds,
             long refusalHorizon) {
         this.transactions = transactions;
         this.queue = queue;
         this.reads = reads;
         this.time = time;
-        this.isClockConfirmed = isClockConfirmed;
+        isClockConfirmed = judgedSeconds != BallotRow.NO_TIME;
+        nowSeconds = isClockConfirmed ? judgedSeconds : reads.nowSeconds;
         this.refusalHorizon = refusalHorizon;
         clusterMicros = transactions.timeService().getClusterClock().getMicros();
     }
@@ -88,48 +87,28 @@ final class RoundEvaluation {
                 : tryEvaluateUpdate(statement, statement.update, answer);
     }
 
-    private boolean tryEvaluateRead(QueuedStatement statement, long nowSeconds, ReadResult result) {
-        if (!tryPassClockCheck(statement, result) || !tryPassRecentExpiries(statement, result, nowSeconds)) {
+    /** The coordinator interprets the result at coordinatorSeconds, and must find the values that are live at nowSeconds. */
+    private boolean tryEvaluateRead(QueuedStatement statement, long coordinatorSeconds, ReadResult result) {
+        if (ExpiryGuard.hasExpiryBetween(result, nowSeconds, coordinatorSeconds)) {
+            long delayMicros = Math.min(
+                    TimeUnit.SECONDS.toMicros(coordinatorSeconds) - time.wallMicros(),
+                    statement.deadlineMicros + 1 - clusterMicros);
+            queue.postpone(statement, TimeUnit.MICROSECONDS.toNanos(Math.max(0, delayMicros)));
             return false;
         }
-        if (ExpiryGuard.hasExpiryBetween(result, nowSeconds, transactions.getSettledSeconds(time))) {
-            statement.refusal = OUTDATED_TIME;
-        } else {
-            var response = new ByteWriter(result.rows().length + Long.BYTES);
-            result.writeTo(response);
-            statement.response = response.takeBytes();
-        }
+        var response = new ByteWriter(result.rows().length + Long.BYTES);
+        (ExpiryGuard.hasExpiryBetween(result, coordinatorSeconds, nowSeconds) ? removeDeadAtoms(result) : result)
+                .writeTo(response);
+        statement.response = response.takeBytes();
         return true;
     }
 
-    /** The round has checked the clock unless only one of its own updates has a TTL. */
-    private boolean tryPassClockCheck(QueuedStatement statement, ReadResult result) {
-        long readSeconds = reads.getCommand(statement.readIndex).nowSeconds();
-        if (isClockConfirmed || !ExpiryGuard.hasExpiryBetween(result, readSeconds, Long.MAX_VALUE)) {
-            return true;
+    private ReadResult removeDeadAtoms(ReadResult result) {
+        var writer = new RowListWriter();
+        for (RowCursor row = new RowCursor().reset(result.rows()); row.next(); ) {
+            writer.copyRow(row, atom -> atom.isLive(nowSeconds));
         }
-        queue.requeue(statement);
-        return false;
-    }
-
-    /**
-     * A cell counts as live until its expiry by this node's clock, and as expired once it is so by every correct clock.
-     * A statement that reads it in between waits, or a later one could find it live again on another node.
-     */
-    private boolean tryPassRecentExpiries(QueuedStatement statement, ReadResult result, long nowSeconds) {
-        if (!hasRecentExpiry(result, nowSeconds)) {
-            return true;
-        }
-        long delayMicros =
-                TimeUnit.SECONDS.toMicros(nowSeconds) + 2 * transactions.maxClockOffsetMicros() - time.wallMicros();
-        queue.postpone(
-                statement,
-                TimeUnit.MICROSECONDS.toNanos(Math.min(delayMicros, statement.deadlineMicros + 1 - clusterMicros)));
-        return false;
-    }
-
-    private boolean hasRecentExpiry(ReadResult result, long nowSeconds) {
-        return ExpiryGuard.hasExpiryBetween(result, transactions.getSettledSeconds(time), nowSeconds);
+        return new ReadResult(writer.output().takeBytes(), result.boundary(), result.isAtWorkLimit());
     }
 
     private ReadResult applyRows(ReadCommand command, ReadResult result, byte[] rows) {
@@ -140,18 +119,17 @@ final class RoundEvaluation {
     }
 
     private boolean tryEvaluateUpdate(QueuedStatement statement, ConditionalUpdate update, PrepareReply.Answer answer) {
-        ReadCommand command = reads.getCommand(statement.readIndex).withNowSeconds(time.getSeconds());
+        ReadCommand command = reads.getCommand(statement.readIndex).withNowSeconds(nowSeconds);
         ReadResult current = answer.result();
         if (proposal.length > 0) {
-            // The earlier updates may have deleted the rows that filled a limited read.
-            if (current.boundary() != null) {
+            current = applyRows(command, current, proposal);
+            // The earlier updates may have deleted the rows that filled a limited read, or written the round's only
+            // TTL.
+            if (answer.result().boundary() != null
+                    || (!isClockConfirmed && ExpiryGuard.hasExpiryBetween(current, nowSeconds, Long.MAX_VALUE))) {
                 queue.requeue(statement);
                 return false;
             }
-            current = applyRows(command, current, proposal);
-        }
-        if (!tryPassClockCheck(statement, current)) {
-            return false;
         }
         ClusterMetadata metadata = transactions.shard().metadata().get();
         long storedTimestamp = Math.max(
@@ -160,20 +138,11 @@ final class RoundEvaluation {
         long maxTimestamp = time.wallMicros() + update.maxLeadMicros() + 2 * transactions.maxClockOffsetMicros();
         long timestamp = chooseTimestamp(update, Math.min(storedTimestamp, maxTimestamp), metadata);
         var evaluation = transactions.evaluator().evaluate(metadata, update.program(), command, current, timestamp);
-        // No later statement finds a cell that the update replaces, so an expired lease is taken over at once.
-        ReadResult remaining = evaluation instanceof ConditionEvaluator.Applied(byte[] rows)
-                        && command.liveRowLimit() > 1
-                        && hasRecentExpiry(current, time.getSeconds())
-                ? applyRows(command, current, rows)
-                : current;
-        if (!tryPassRecentExpiries(statement, remaining, time.getSeconds())) {
-            return false;
-        }
         switch (evaluation) {
             case ConditionEvaluator.Rejected(String message) -> statement.refusal = new RequestFailure.Invalid(message);
             case ConditionEvaluator.ConditionFailed() ->
                 statement.response = new ConditionalUpdate.Response(
-                                false, time.getSeconds(), current.rows().length, current.rows())
+                                false, nowSeconds, current.rows().length, current.rows())
                         .encode();
             case ConditionEvaluator.Applied(byte[] rows) -> {
                 if (storedTimestamp > maxTimestamp) {
@@ -182,7 +151,7 @@ final class RoundEvaluation {
                                     + ", which is more than cql.max_timestamp_lead ahead of the clock and would hide the update, so nothing was written");
                 } else {
                     statement.response = new ConditionalUpdate.Response(
-                                    true, time.getSeconds(), current.rows().length, Bytes.EMPTY)
+                                    true, nowSeconds, current.rows().length, Bytes.EMPTY)
                             .encode();
                     statement.appliedRows = rows;
                     proposal = transactions.merger().get().mergeRowLists(proposal, rows);

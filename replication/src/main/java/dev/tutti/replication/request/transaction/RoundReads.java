@@ -16,33 +16,32 @@ final class RoundReads implements Function<Route, List<VoteMessage.RowRead>> {
     /** The reads before this index serve SERIAL reads, which need no timestamp and may omit repaired tombstones. */
     private final int serialReadCount;
 
+    final long nowSeconds;
+
+    private final TableMetadata table;
     private final int range;
     private final PrepareReply.Answer[] answers;
 
-    /**
-     * Sets the statements' indexes.
-     *
-     * @param settledSeconds no read is evaluated at a later time, so that it omits no cell that is about to expire
-     */
-    RoundReads(List<QueuedStatement> statements, TableMetadata table, int range, long settledSeconds) {
+    /** Sets the statements' indexes. */
+    RoundReads(List<QueuedStatement> statements, TableMetadata table, int range, long nowSeconds) {
+        this.nowSeconds = nowSeconds;
+        this.table = table;
         this.range = range;
         for (QueuedStatement statement : statements) {
             statement.readIndex = statement.read == null || statement.update != null
                     ? QueuedStatement.NO_READ
-                    : addRead(statement.read, table, Math.min(statement.read.nowSeconds(), settledSeconds), true, 0);
+                    : addRead(statement.read, true, 0);
         }
         serialReadCount = reads.size();
         for (QueuedStatement statement : statements) {
             ConditionalUpdate update = statement.update;
             if (update != null) {
-                statement.readIndex = addRead(update.read(), table, settledSeconds, true, serialReadCount);
+                statement.readIndex = addRead(update.read(), true, serialReadCount);
                 statement.overwrittenIndex = update.overwrittenSlices().isEmpty()
                         ? statement.readIndex
                         : addRead(
                                 new ReadCommand(
                                         update.read().key(), update.overwrittenSlices(), false, Integer.MAX_VALUE, 0),
-                                table,
-                                settledSeconds,
                                 false,
                                 serialReadCount);
             }
@@ -50,7 +49,12 @@ final class RoundReads implements Function<Route, List<VoteMessage.RowRead>> {
         answers = new PrepareReply.Answer[reads.size()];
     }
 
-    private int addRead(ReadCommand command, TableMetadata table, long nowSeconds, boolean returnsRows, int minIndex) {
+    /** Returns the reads of statements for another time, without answers. */
+    RoundReads copyAt(List<QueuedStatement> statements, long newNowSeconds) {
+        return new RoundReads(statements, table, range, newNowSeconds);
+    }
+
+    private int addRead(ReadCommand command, boolean returnsRows, int minIndex) {
         ReadCommand timed = command.withNowSeconds(nowSeconds);
         var read = new VoteMessage.RowRead(
                 table.droppedColumnIds().isEmpty()
@@ -119,10 +123,10 @@ final class RoundReads implements Function<Route, List<VoteMessage.RowRead>> {
         answers[index] = new PrepareReply.Answer(result, maxTimestamp, oversizeBytes);
     }
 
-    boolean hasExpiringAtom() {
-        for (int index = 0; index < answers.length; index++) {
-            if (ExpiryGuard.hasExpiryBetween(
-                    answers[index].result(), getCommand(index).nowSeconds(), Long.MAX_VALUE)) {
+    /** Returns whether an answer has an atom that is live at nowSeconds, and not at maxSeconds. */
+    boolean hasExpiryUntil(long maxSeconds) {
+        for (PrepareReply.Answer answer : answers) {
+            if (ExpiryGuard.hasExpiryBetween(answer.result(), nowSeconds, maxSeconds)) {
                 return true;
             }
         }

@@ -42,7 +42,15 @@ record TransactionContext(
 
     /** Returns the latest second that has begun on every correct clock when this node's shows time. */
     long getSettledSeconds(RequestTime time) {
-        return TimeUnit.MICROSECONDS.toSeconds(time.wallMicros() - 2 * maxClockOffsetMicros);
+        return TimeUnit.MICROSECONDS.toSeconds(time.wallMicros()
+                - time.uncertaintyMicros()
+                + Math.min(0, time.step().micros())
+                - 2 * maxClockOffsetMicros);
+    }
+
+    /** Returns the latest second that any correct clock can show when this node's shows time, which is certain. */
+    long getLatestSeconds(RequestTime time) {
+        return TimeUnit.MICROSECONDS.toSeconds(time.wallMicros() + 2 * maxClockOffsetMicros);
     }
 
     /** Replicates decided rows as an ordinary write. */

@@ -16,6 +16,7 @@ import java.util.List;
  * @param ballot {@link BallotRow#NO_BALLOT} in a MARK, and in a PREPARE that only reads
  * @param committedBallot a commit marker that the acceptor may lack, or {@link BallotRow#NO_BALLOT}
  * @param proposal empty unless the step is ACCEPT
+ * @param judgedSeconds see {@link BallotRow#judgedSeconds}; {@link BallotRow#NO_TIME} unless the step is ACCEPT
  * @param reads empty unless the step is PREPARE
  */
 record VoteMessage(
@@ -25,6 +26,7 @@ record VoteMessage(
         long ballot,
         long committedBallot,
         byte[] proposal,
+        long judgedSeconds,
         List<RowRead> reads) {
     /** The ordinal is the wire code. */
     enum Step {
@@ -44,6 +46,7 @@ record VoteMessage(
                 .writeVarLong(ballot)
                 .writeVarLong(committedBallot)
                 .writeSizedBytes(proposal)
+                .writeVarLong(judgedSeconds)
                 .writeVarInt(reads.size());
         for (int index = 0; index < reads.size(); index++) {
             reads.get(index).command.writeTo(output);
@@ -63,6 +66,7 @@ record VoteMessage(
                 input.readVarLong(),
                 input.readVarLong(),
                 input.readSizedBytes(),
+                input.readVarLong(),
                 readRowReads(input));
     }
 

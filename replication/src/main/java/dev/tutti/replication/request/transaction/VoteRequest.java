@@ -28,6 +28,7 @@ final class VoteRequest extends CoordinatedRequest<VoteRequest> {
     private final PartitionKey key;
     private final long committedBallot;
     private final byte[] proposal;
+    private final long judgedSeconds;
     private final Function<Route, List<VoteMessage.RowRead>> readPlanner;
     private final long minBallot;
     private long ballot;
@@ -44,6 +45,7 @@ final class VoteRequest extends CoordinatedRequest<VoteRequest> {
             long minBallot,
             long committedBallot,
             byte[] proposal,
+            long judgedSeconds,
             Function<Route, List<VoteMessage.RowRead>> readPlanner,
             RequestCallback<VoteRequest> callback) {
         super(
@@ -58,6 +60,7 @@ final class VoteRequest extends CoordinatedRequest<VoteRequest> {
         this.minBallot = minBallot;
         this.committedBallot = committedBallot;
         this.proposal = proposal;
+        this.judgedSeconds = judgedSeconds;
         this.readPlanner = readPlanner;
     }
 
@@ -76,6 +79,7 @@ final class VoteRequest extends CoordinatedRequest<VoteRequest> {
                 minBallot,
                 committedBallot,
                 Bytes.EMPTY,
+                BallotRow.NO_TIME,
                 readPlanner,
                 callback);
     }
@@ -86,6 +90,7 @@ final class VoteRequest extends CoordinatedRequest<VoteRequest> {
             PartitionKey key,
             long ballot,
             byte[] proposal,
+            long judgedSeconds,
             RequestCallback<VoteRequest> callback) {
         return new VoteRequest(
                 transactions,
@@ -94,6 +99,7 @@ final class VoteRequest extends CoordinatedRequest<VoteRequest> {
                 ballot,
                 BallotRow.NO_BALLOT,
                 proposal,
+                judgedSeconds,
                 _ -> List.of(),
                 callback);
     }
@@ -110,6 +116,7 @@ final class VoteRequest extends CoordinatedRequest<VoteRequest> {
                 BallotRow.NO_BALLOT,
                 committedBallot,
                 Bytes.EMPTY,
+                BallotRow.NO_TIME,
                 _ -> List.of(),
                 callback);
     }
@@ -142,7 +149,8 @@ final class VoteRequest extends CoordinatedRequest<VoteRequest> {
         ballot = step == VoteMessage.Step.PREPARE && minBallot != BallotRow.NO_BALLOT
                 ? Math.max(minBallot, hlcTime)
                 : minBallot;
-        var message = new VoteMessage(step, key, hlcTime, ballot, committedBallot, proposal, readPlanner.apply(route));
+        var message = new VoteMessage(
+                step, key, hlcTime, ballot, committedBallot, proposal, judgedSeconds, readPlanner.apply(route));
         new VoteAttempt(route, message, nowNanos).start(aliveMask);
         return null;
     }

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.scenario.transaction.PaxosScenario.Kind;
+import dev.tutti.testkit.simulation.SimulatedDisk;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -101,6 +102,30 @@ class CompetingProposerTest {
         paxos.simulation.await(earlierClaim);
 
         assertThat(paxos.read(first)).containsExactly(1);
+    }
+
+    @Test
+    void countsNoVoteOfAnOldDiskThatLacksADecidedClaim() {
+        paxos.resumeRepair();
+        paxos.scenario.converge();
+        third.getMachine().killProcess();
+        paxos.runUntilIdle();
+        SimulatedDisk.Image image = second.getMachine().getDisk().createImage();
+        assertThat(paxos.isApplied(paxos.startClaim(first, "a", 1))).isTrue();
+        first.getMachine().killProcess();
+        second.getMachine().losePower();
+        second.getMachine().getDisk().restore(image);
+        second.start();
+        third.start();
+        paxos.simulation.runFor(Duration.ofSeconds(15));
+
+        assertThat(paxos.simulation.await(paxos.startRead(third)).error()).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(paxos.simulation.await(paxos.startClaim(third, "b", 2)).error())
+                .isEqualTo(ErrorCode.UNAVAILABLE);
+
+        first.start();
+        paxos.scenario.converge();
+        assertThat(paxos.getValues(paxos.startClaim(third, "b", 2))).containsExactly(0, 1);
     }
 
     @Test
