@@ -26,7 +26,12 @@ The hash covers the evaluated elements and not the frame, which a retry at anoth
 Two requests with the same timestamp and the same elements look like one request and its retry. The Node.js driver's timestamps
 have the resolution of a millisecond, so two of its clients collide easily. The hash therefore includes the `CLIENT_ID` that the Java
 and Node.js drivers send at startup, which is the same on all connections of one driver instance. The client's address was rejected:
-it can differ between two nodes, and a retry would then duplicate. The Python driver and gocql send no id, but read microseconds.
+it can differ between two nodes, and a retry would then duplicate.
+
+The Python driver and gocql send no id. They first shared one hash, on the guess that microseconds rarely collide. On a real node, 64 goroutines
+of one gocql session then lost 25 to 43 of 19,200 equal appends, and four Python processes 15 of 32,000. Nothing else in their frames identifies
+a retry: it may use another connection, node and stream. A request without an id therefore gets a random hash. Its retry duplicates,
+as in Cassandra, which takes a fault. The loss took none.
 
 ## Operations that read
 

@@ -38,6 +38,12 @@ class ListTest {
         return client.select("SELECT l FROM t" + ROW).getFirst();
     }
 
+    private TestClient connectWithId(String clientId) {
+        TestClient identified = node.open();
+        identified.call(new Startup(Map.of("CQL_VERSION", "3.0.0", "CLIENT_ID", clientId)));
+        return identified;
+    }
+
     private static void runAt(TestClient sender, long timestamp, String text) {
         var options = new QueryOptions(
                 TestClient.QUORUM,
@@ -101,10 +107,20 @@ class ListTest {
     void addsNoDuplicateWhenRequestIsRepeatedWithItsTimestamp() {
         long timestamp = node.data.generateTimestamp();
         for (int attempt = 0; attempt < 2; attempt++) {
-            runAt(node.connect(), timestamp, "UPDATE t SET l = l + [3, 3], l = [0] + l" + ROW);
+            runAt(connectWithId("first"), timestamp, "UPDATE ks.t SET l = l + [3, 3], l = [0] + l" + ROW);
         }
 
         assertThat(selectList()).isEqualTo("[0,1,2,1,3,3]");
+    }
+
+    @Test
+    void keepsEqualAppendsOfOneMicrosecondFromClientsWithoutId() {
+        long timestamp = node.data.generateTimestamp();
+        for (TestClient sender : List.of(client, client, node.connect())) {
+            runAt(sender, timestamp, "UPDATE t SET l = l + [3], l = [0] + l" + ROW);
+        }
+
+        assertThat(selectList()).isEqualTo("[0,0,0,1,2,1,3,3,3]");
     }
 
     @Test
@@ -119,11 +135,9 @@ class ListTest {
     void keepsAppendsOfOneMicrosecondThatDifferInElementsOrClient() {
         long timestamp = node.data.generateTimestamp();
         client.run("DELETE l FROM t USING TIMESTAMP " + (timestamp - 1) + ROW);
-        runAt(client, timestamp, "UPDATE t SET l = l + [5, 6]" + ROW);
+        runAt(connectWithId("first"), timestamp, "UPDATE ks.t SET l = l + [5, 6]" + ROW);
         for (String clientId : List.of("first", "second")) {
-            TestClient other = node.open();
-            other.call(new Startup(Map.of("CQL_VERSION", "3.0.0", "CLIENT_ID", clientId)));
-            runAt(other, timestamp, "UPDATE ks.t SET l = l + [7]" + ROW);
+            runAt(connectWithId(clientId), timestamp, "UPDATE ks.t SET l = l + [7]" + ROW);
         }
 
         assertThat(selectList()).isIn("[5,6,7,7]", "[7,5,6,7]", "[7,7,5,6]");

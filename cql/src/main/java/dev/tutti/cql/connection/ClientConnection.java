@@ -231,7 +231,7 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
         }
         codec.selectCompression(options.get(COMPRESSION_OPTION));
         driver = DriverProfile.fromStartupOptions(options);
-        session.setClientId(options.getOrDefault("CLIENT_ID", ""));
+        session.setClientId(options.get("CLIENT_ID"));
         if (driver.connectsToDrainingNodes()) {
             service.addAliasedConnection(this);
         } else if (shard.getCluster()

@@ -35,7 +35,7 @@ public final class Session {
     private int inFlightCount;
     private boolean hasAccessedData;
     private boolean readsColumnsOfEachPage;
-    private long clientHash;
+    private @Nullable Long clientHash;
 
     /** The role that logged in; null if the client has every right without one. */
     private @Nullable String roleName;
@@ -67,13 +67,13 @@ public final class Session {
         return shard;
     }
 
-    /** @param clientId the STARTUP option that some drivers send on all connections of one instance; otherwise empty */
-    public void setClientId(String clientId) {
-        clientHash = Bytes.computeHash(Values.ofText(clientId));
+    /** @param clientId the STARTUP option that some drivers send on all connections of one instance */
+    public void setClientId(@Nullable String clientId) {
+        clientHash = clientId == null ? null : Bytes.computeHash(Values.ofText(clientId));
     }
 
-    /** Returns a hash of {@link #setClientId}. */
-    public long getClientHash() {
+    /** Returns a hash of {@link #setClientId}, or null if the client has sent no id. */
+    public @Nullable Long getClientHash() {
         return clientHash;
     }
 

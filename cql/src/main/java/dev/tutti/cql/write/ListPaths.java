@@ -14,8 +14,8 @@ import dev.tutti.core.bytes.Bytes;
  * index     1 or 5    of the element within the operation
  * </pre>
  *
- * A path depends on no node and no clock but the client's, so a repeated request overwrites its own cells. See
- * journal/design/list-paths.md. Confined to the shard's loop.
+ * A path depends on no node and no clock but the client's, so a repeated request of an identified client overwrites
+ * its own cells. See journal/design/list-paths.md. Confined to the shard's loop.
  */
 final class ListPaths {
     /** Where an operation puts its elements, in the order of their paths. The ordinal is stored. */
@@ -31,7 +31,7 @@ final class ListPaths {
     private int operationCount;
     private boolean hasAppended;
 
-    /** @param clientHash separates the equal elements that two clients add in the same microsecond */
+    /** @param clientHash separates the equal elements that two clients add in the same microsecond; random for an anonymous client */
     ListPaths(long clientHash) {
         this.clientHash = clientHash;
     }

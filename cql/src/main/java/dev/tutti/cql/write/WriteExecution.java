@@ -81,11 +81,12 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
     /** See {@link ListPaths#createPrefix}. The time is the request's even with USING TIMESTAMP, so arrival orders appends. */
     byte[] createListPathPrefix(ListPaths.Section section, byte[] list) {
         if (listPaths == null) {
-            // Without a timestamp from the client, a repeated request cannot be recognized anyway.
+            // Only a client's id and timestamp together tell a repeated request from an equal, concurrent one.
+            Long clientHash = attempt.getSession().getClientHash();
             listPaths = new ListPaths(
-                    attempt.getOptions().timestampMicros() == QueryOptions.NO_TIMESTAMP
+                    clientHash == null || attempt.getOptions().timestampMicros() == QueryOptions.NO_TIMESTAMP
                             ? attempt.getShard().getLoop().getRandom().nextLong()
-                            : attempt.getSession().getClientHash());
+                            : clientHash);
         }
         return listPaths.createPrefix(section, getDefaultTimestamp(), list);
     }

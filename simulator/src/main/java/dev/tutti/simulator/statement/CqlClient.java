@@ -47,11 +47,13 @@ public final class CqlClient {
         loop = process.getLoop(shard);
         connection = service.openConnection(shard, new Channel());
         process.addExitListener(this::disconnect);
-        var options = new ByteWriter().writeShort(2);
+        var options = new ByteWriter().writeShort(3);
         Wire.writeString(options, "CQL_VERSION");
         Wire.writeString(options, "3.0.0");
         Wire.writeString(options, "DRIVER_NAME");
         Wire.writeString(options, driverName);
+        Wire.writeString(options, "CLIENT_ID");
+        Wire.writeString(options, "simulator");
         var token = new ByteWriter();
         Wire.writeBytes(token, ("\0" + roleName + "\0" + roleName).getBytes(UTF_8));
         login = send(Frame.STARTUP, options).thenCompose(_ -> send(Frame.AUTH_RESPONSE, token));
