@@ -231,7 +231,9 @@ public final class AdditionWorkload {
             String text,
             long timestamp,
             Consumer<AdditionHistory.Write> recorder) {
-        Supplier<Operation.Span> span = cluster.getHistory().beginSpan("a client", consistency);
+        // The delete of a counter has the guarantees of QUORUM at any level.
+        Supplier<Operation.Span> span = cluster.getHistory()
+                .beginSpan("a client", id == AdditionHistory.ALL_IDS ? ConsistencyLevel.QUORUM : consistency);
         BooleanSupplier isReplicaLost = cluster.getHistory().watchReplicaLoss();
         return execute(consistency, text, timestamp).thenApply(response -> {
             boolean isUnknown =

@@ -52,7 +52,6 @@ final class CounterRound implements RequestCallback<WriteAcknowledgement>, Repli
     private final int range;
     private final int updateCount;
     private final int updateBytes;
-    private final ConsistencyLevel consistency;
     private final boolean hasDeletion;
 
     /** Those that await their outcome. */
@@ -60,6 +59,7 @@ final class CounterRound implements RequestCallback<WriteAcknowledgement>, Repli
 
     private byte[] updateRows = Bytes.EMPTY;
     private byte[] storedRows = Bytes.EMPTY;
+    private ConsistencyLevel consistency;
     private ConsistencyLevel readConsistency;
     private long maxCoveredTimestamp = Long.MIN_VALUE;
     private long writerId;
@@ -84,9 +84,11 @@ final class CounterRound implements RequestCallback<WriteAcknowledgement>, Repli
         if (route == null) {
             return;
         }
-        // Below QUORUM, an increment could miss a delete that has just returned, and be lost under it.
+        // Below QUORUM, an increment could miss a delete that has just returned, and be lost under it. A delete
+        // that a quorum lacks would later remove the increments that follow it.
         if (countRequiredReplicas(route, consistency) < countRequiredReplicas(route, ConsistencyLevel.QUORUM)) {
             readConsistency = ConsistencyLevel.QUORUM;
+            consistency = hasDeletion ? ConsistencyLevel.QUORUM : consistency;
         }
         readReplicas();
     }
@@ -312,8 +314,7 @@ final class CounterRound implements RequestCallback<WriteAcknowledgement>, Repli
                         writerId, nowMicros, minOpenTimestamp, foldTimestamp, deletionTimestamp));
         long maxHlcTime = writer.builder.getMinTimestamp() + writer.policy.writeWindowMicros();
         writer.writeCount++;
-        writer.writes.writeLocallyFirst(
-                new Mutation(key, rows), time, hasDeletion ? readConsistency : consistency, maxHlcTime, this, this);
+        writer.writes.writeLocallyFirst(new Mutation(key, rows), time, consistency, maxHlcTime, this, this);
     }
 
     /** Receives the local replica's response to the write, which it had admitted. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.metadata.CounterPolicy;
 import dev.tutti.core.runtime.MessageType;
+import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.replication.DataNode;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.counter.CounterStatistics;
@@ -79,6 +80,22 @@ class CounterScenarioTest {
         increment(first, consistency, 2);
 
         assertThat(readConverged()).containsExactly(2);
+    }
+
+    @Test
+    void refusesDeleteAtOneWithoutQuorum() {
+        increment(first, ALL, 1);
+        first.getMachine().killProcess();
+        second.getMachine().killProcess();
+        scenario.simulation.runFor(Duration.ofSeconds(3));
+
+        CqlResponse response = scenario.simulation.await(send(third, ONE, "DELETE FROM music.plays" + ROW));
+        increment(third, ONE, 2);
+
+        assertThat(response.error()).isEqualTo(ErrorCode.UNAVAILABLE);
+        first.start();
+        second.start();
+        assertThat(readConverged()).containsExactly(3);
     }
 
     @ParameterizedTest
