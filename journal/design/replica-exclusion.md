@@ -31,7 +31,7 @@ The model gave the replica set a new version at each exclusion and inclusion. Th
 Only one direction needs a fence. A coordinator that knows more exclusions than a replica is merely stricter. An inclusion needs none: whatever B acknowledged beside the included A
 was acknowledged after that epoch was decided, and B confirms the latest epoch after its loss. The model's version at the inclusion was redundant with that second confirmation.
 
-These costs follow from the code. The versioned design was not built.
+These costs follow from the code. The versioned design was not built. The delay had [one defect](../bugs/disk-proofs/exclusion-unenforced-after-rebuild.md) that a version would not have had.
 
 ## Other choices
 

@@ -79,12 +79,16 @@ public final class ReadinessTracker {
         }
     }
 
-    /** Pulling from a peer that knows a schema or role change does not bring that change back. */
+    /**
+     * Pulling from a peer does not bring back a schema or role change that it knows. Nor does it bring back the enforcement
+     * of an exclusion, on which the peer's coverage may rely since before this replica was rolled back.
+     */
     private boolean mayHaveLostEpochOfPeer(RangeReplica replica) {
-        return rollbacks.mayHaveLostEpoch()
-                && replica.getLinks().stream()
-                        .anyMatch(link -> link.peer.getReportedEpoch()
-                                > context.getMetadata().getEpoch());
+        long epoch = rollbacks.mayHaveLostEpoch() ? context.getMetadata().getEpoch() : Long.MAX_VALUE;
+        long enforcedEpoch =
+                replica.getPhase() == Phase.REBUILDING ? table.getExclusions().getEnforcedEpoch() : Long.MAX_VALUE;
+        return replica.getLinks().stream()
+                .anyMatch(link -> link.peer.getReportedEpoch() > epoch || link.peer.getEnforcedEpoch() > enforcedEpoch);
     }
 
     private void promoteReplica(RangeReplica replica, long requiredHlcTime) {

@@ -184,6 +184,24 @@ class ReplicaExclusionTest {
                 .isNotEqualTo(Outcome.ACKNOWLEDGED);
     }
 
+    /** The old disk lacks the exclusion that survivor's coverage relies on, and applies it for a second time. */
+    @Test
+    void refusesCoordinatorThatLacksExclusionRightAfterRebuild() {
+        SimulatedDisk.Image image = restarted.getMachine().getDisk().createImage();
+        excludeRunningReplica();
+        Predicate<Message> staleness = dropMethods("metadata.", absent).or(dropMethods("paxos.", absent));
+        reconnect(staleness.or(dropMethods("metadata.", restarted)));
+        restoreImage(restarted, image);
+        scenario.simulation.runFor(SETTLING_TIME);
+        assertThat(restarted.getMetadata().getEpoch()).isEqualTo(absent.getMetadata().getEpoch());
+
+        network.setDropFilter(staleness.or(dropRequestsTo(survivor)));
+        scenario.simulation.runUntil(() -> getEligibility(restarted).canAcknowledge(getKeyspaceId(), range));
+
+        assertThat(scenario.write(absent, QUORUM, key, scenario.createValue(0, 1)))
+                .isNotEqualTo(Outcome.ACKNOWLEDGED);
+    }
+
     @Test
     void isNotCoveredByUnconfirmedReplica() {
         scenario.pauseRepair();
