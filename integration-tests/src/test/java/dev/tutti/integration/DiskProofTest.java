@@ -13,7 +13,7 @@ import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** All three nodes are killed, and two return. Erasing the markers has the effect of a reboot. */
+/** Nodes restart while another replica is down. Erasing the markers has the effect of a reboot. */
 class DiskProofTest {
     private Path markerDirectory;
     private TestCluster cluster;
@@ -66,15 +66,42 @@ class DiskProofTest {
         table.assertRows(1, ConsistencyLevel.QUORUM);
     }
 
+    @Test
+    void servesAfterRebootBesideExcludedRack() throws Exception {
+        startCluster(6, false);
+        cluster.killNodes(3, 6);
+        String addresses =
+                "(" + cluster.getNode(3).getAddress() + "|" + cluster.getNode(6).getAddress() + "|, ){3}";
+        TestCluster.awaitCondition("the rack is excluded, and its ranges are covered")
+                .untilAsserted(() -> assertThat(cluster.runCommand(1, "status").output())
+                        .containsPattern(addresses + ": excluded from QUORUM; its ranges would survive"));
+        table.writeRows(50, 150, "second");
+
+        cluster.killNodes(2);
+        PathUtils.cleanDirectory(markerDirectory);
+        cluster.startNodes(2);
+
+        table.assertRows(2, ConsistencyLevel.QUORUM);
+        TestCluster.awaitCondition("every coordinator counts the rebooted node")
+                .ignoreExceptions()
+                .untilAsserted(() -> table.writeRows(100, 200, "third"));
+        table.assertRows(1, ConsistencyLevel.QUORUM);
+    }
+
+    /** Kills all three nodes. */
     private void startAndKillCluster(boolean trustsTimedProofs) throws Exception {
+        startCluster(3, trustsTimedProofs);
+        cluster.assertConvergence();
+        cluster.killNodes(1, 2, 3);
+    }
+
+    private void startCluster(int nodeCount, boolean trustsTimedProofs) throws Exception {
         markerDirectory = Files.createTempDirectory(Path.of("/dev/shm"), "tutti-test-");
         Map<String, String> settings = Map.of(
                 "marker_directory", markerDirectory.toString(),
                 "trust_timed_disk_proofs", Boolean.toString(trustsTimedProofs));
-        cluster = TestCluster.start("disk-proof", 3, settings, false);
+        cluster = TestCluster.start("disk-proof", nodeCount, settings, false);
         table = new KeyValueTable(cluster);
         table.writeRows(0, 100, "first");
-        cluster.assertConvergence();
-        cluster.killNodes(1, 2, 3);
     }
 }

@@ -193,7 +193,8 @@ class ReplicaExclusionTest {
         reconnect(staleness.or(dropMethods("metadata.", restarted)));
         restoreImage(restarted, image);
         scenario.simulation.runFor(SETTLING_TIME);
-        assertThat(restarted.getMetadata().getEpoch()).isEqualTo(absent.getMetadata().getEpoch());
+        assertThat(restarted.getMetadata().getEpoch())
+                .isEqualTo(absent.getMetadata().getEpoch());
 
         network.setDropFilter(staleness.or(dropRequestsTo(survivor)));
         scenario.simulation.runUntil(() -> getEligibility(restarted).canAcknowledge(getKeyspaceId(), range));
