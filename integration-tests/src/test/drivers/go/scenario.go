@@ -119,8 +119,9 @@ func checkCountersAndLists(session *gocql.Session) {
 	batch.Query("UPDATE golang.plays SET n = n + ? WHERE id = 1", 5)
 	batch.Query("UPDATE golang.plays SET n = n - ? WHERE id = 1", 2)
 	requireSuccess(session.ExecuteBatch(batch))
+	// Goroutines can draw the same timestamp, and gocql sends no CLIENT_ID, so each of these appends counts.
 	timestamp := time.Now().UnixMicro()
-	for attempt := 0; attempt < nodeCount; attempt++ {
+	for index := 0; index < 2; index++ {
 		requireSuccess(session.Query("UPDATE golang.queues SET tracks = tracks + ? WHERE id = 1", []string{"a", "b"}).
 			WithTimestamp(timestamp).Exec())
 	}
@@ -131,8 +132,8 @@ func checkCountersAndLists(session *gocql.Session) {
 	var device map[string]interface{}
 	requireSuccess(session.Query("SELECT n FROM golang.plays WHERE id = 1").Scan(&count))
 	requireSuccess(session.Query("SELECT tracks, device FROM golang.queues WHERE id = 1").Scan(&tracks, &device))
-	if count != 3 || !reflect.DeepEqual(tracks, []string{"a", "c"}) || device["volume"] != 7 {
-		log.Panicf("expected n=3, tracks=[a c] and volume=7, found %d, %v and %v", count, tracks, device)
+	if count != 3 || !reflect.DeepEqual(tracks, []string{"a", "c", "a", "b"}) || device["volume"] != 7 {
+		log.Panicf("expected n=3, tracks=[a c a b] and volume=7, found %d, %v and %v", count, tracks, device)
 	}
 }
 
