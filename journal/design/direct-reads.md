@@ -36,7 +36,7 @@ so keeping the positions across the load was not built.
 | A circular log of stored blocks with CLOCK, which grows by what is loaded from the disk | Built |
 
 A node whose files fit in the page cache loads nothing, so it has no block cache and takes the same path as before. That case was not timed again. Otherwise the cache grows in chunks of 2 MiB, which a background thread
-touches first. Five times a second it measures the free memory of the machine and of each cgroup, and shrinks if less than an eighth is left.
+touches first. Forty times a second, a thread of its own measures the free memory of the machine and of each cgroup, and shrinks if less than an eighth is left.
 
 That eighth is page cache, and flushes and compactions leave their files in it. A read that finds a block there copies it to the block cache. So the hot blocks of a new
 file need no disk read, and no code has to map old blocks to new ones. Asking the page cache costs a system call, so a file that hits less than once in 16 times is only sampled.

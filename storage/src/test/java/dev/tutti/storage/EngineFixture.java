@@ -45,6 +45,7 @@ final class EngineFixture {
 
     final Simulation simulation;
     final SimulatedMachine machine;
+    SimulatedProcess process;
     final SimulatedDisk disk;
     RetentionPolicy policy = RetentionPolicy.RETAIN_ALL;
     StorageEngine engine;
@@ -87,7 +88,7 @@ final class EngineFixture {
 
     /** Starts a process, after the previous one has ended. */
     CompletableFuture<StorageEngine> openEngine() {
-        SimulatedProcess process = machine.startProcess();
+        process = machine.startProcess();
         fileSystem = process.getFileSystem();
         EventLoop loop = process.getLoop(0);
         var log = new NodeStorage.Host(process.getLogLoop(), createScheduler(process.getLogLoop()));

@@ -118,6 +118,18 @@ class StoredBlockCacheTest {
     }
 
     @Test
+    void releasesMemoryAtOnceWhileBlockingTasksWaitForTheDisk() {
+        warmUp();
+        assertThat(fixture.engine.getStatistics().blockCacheBytes()).isPositive();
+
+        fixture.process.stallDisk(Duration.ofSeconds(10).toNanos());
+        fixture.disk.setBlockCacheChunkCount(0);
+        fixture.simulation.runFor(Duration.ofMillis(50));
+
+        assertThat(fixture.engine.getStatistics().blockCacheBytes()).isZero();
+    }
+
+    @Test
     void forgetsCorruptBlockThatTheDiskReturnsIntactLater() {
         warmUp();
         Path file = fixture.listFiles("data-").getFirst();

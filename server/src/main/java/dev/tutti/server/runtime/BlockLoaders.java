@@ -19,9 +19,10 @@ public final class BlockLoaders implements AutoCloseable {
 
     private final DiskReadTally tally = new DiskReadTally();
     private final List<RingBlockLoader> ringLoaders = new CopyOnWriteArrayList<>();
+    private final OffHeapCacheMemory cacheMemory;
 
     public BlockLoaders(DiskSettings settings, List<NettyEventLoop> shardLoops) {
-        var cacheMemory = new OffHeapCacheMemory(
+        cacheMemory = new OffHeapCacheMemory(
                 new FreeMemory(Path.of("/"))::measureSpareBytes, settings.maxBlockCacheBytes(), shardLoops.size());
         boolean usesRing = settings.ioUring() && Linux.IS_AVAILABLE;
         for (NettyEventLoop loop : shardLoops) {
@@ -86,5 +87,6 @@ public final class BlockLoaders implements AutoCloseable {
     public synchronized void close() {
         ringLoaders.forEach(RingBlockLoader::close);
         ringLoaders.clear();
+        cacheMemory.close();
     }
 }

@@ -6,9 +6,8 @@ import dev.tutti.storage.rows.KeyHash;
 import dev.tutti.storage.task.StorageTasks;
 import java.lang.foreign.MemorySegment;
 import java.util.HashSet;
-import java.util.List;
+import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +16,6 @@ import org.jspecify.annotations.Nullable;
  * the page cache stays there, and survives a restart. See journal/design/direct-reads.md. Confined to the loop.
  */
 public final class StoredBlockCache {
-    private static final long LIMIT_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-
     /** A larger block is not cached. */
     private static final int MIN_BLOCK_COUNT_PER_CHUNK = 8;
 
@@ -36,10 +33,7 @@ public final class StoredBlockCache {
     /** The parts that exist from the first chunk on. */
     private record Tables(BlockLog log, byte[] missFingerprints) {}
 
-    private record Resize(
-            int maxChunkCount,
-            @Nullable MemorySegment newChunk,
-            @Nullable Tables tables) {}
+    private record Growth(MemorySegment chunk, Tables tables) {}
 
     private final StorageTasks tasks;
     private final @Nullable CacheMemory memory;
@@ -49,8 +43,8 @@ public final class StoredBlockCache {
     private @Nullable Tables tables;
     private long loadedBlockCount;
     private long loadedBytes;
-    private long loadedBytesAtResize;
-    private boolean isResizing;
+    private long loadedBytesAtGrowth;
+    private boolean isGrowing;
     private long hitCount;
 
     /**
@@ -91,9 +85,9 @@ public final class StoredBlockCache {
         if (tables != null && (tables.log().countUnfilledChunks() > 0 || recordMiss(tables, fileId, offset))) {
             tables.log().addBlock(fileId, offset, stored, stored.length);
         }
-        if (loadedBytes - loadedBytesAtResize >= chunkBytes / 2 && !isResizing) {
-            loadedBytesAtResize = loadedBytes;
-            resize(tables == null || tables.log().countUnfilledChunks() < MAX_UNFILLED_CHUNK_COUNT);
+        if (loadedBytes - loadedBytesAtGrowth >= chunkBytes / 2 && !isGrowing) {
+            loadedBytesAtGrowth = loadedBytes;
+            growCache();
         }
     }
 
@@ -127,71 +121,61 @@ public final class StoredBlockCache {
         return isRepeated;
     }
 
-    /** Measures the limit off the loop, and then adds one chunk if that is allowed, or releases those above it. */
-    private void resize(boolean shouldGrow) {
-        if (memory == null || tasks.isStopped()) {
+    /** Adds one chunk, if it is needed and the limit allows it. */
+    private void growCache() {
+        Tables oldTables = tables;
+        if (memory == null
+                || tasks.isStopped()
+                || (oldTables != null && oldTables.log().countUnfilledChunks() >= MAX_UNFILLED_CHUNK_COUNT)
+                || estimateBlockCapacity() >= getSlotCount() * MAX_LOAD_FACTOR) {
             return;
         }
-        isResizing = true;
+        isGrowing = true;
         int chunkCount = getChunkCount();
-        Tables oldTables = tables;
-        boolean hasSlots = estimateBlockCapacity() < getSlotCount() * MAX_LOAD_FACTOR;
         tasks.getLoop()
-                .requireSuccess(tasks.runNow(WorkClass.BACKGROUND, () -> {
-                            int maxChunkCount = memory.measureMaxChunkCount();
-                            MemorySegment chunk = shouldGrow && hasSlots && chunkCount < maxChunkCount
-                                    ? memory.allocateChunk()
-                                    : null;
-                            return new Resize(
-                                    maxChunkCount,
-                                    chunk,
-                                    oldTables == null && chunk != null ? createTables() : oldTables);
-                        })
-                        .thenAccept(resize -> finishResize(memory, resize)));
+                .requireSuccess(tasks.runNow(WorkClass.BACKGROUND, () -> Optional.ofNullable(memory.allocateChunk(chunkCount))
+                                .map(chunk -> new Growth(chunk, oldTables == null ? createTables() : oldTables)))
+                        .thenAccept(growth -> {
+                            isGrowing = false;
+                            growth.ifPresent(present -> finishGrowth(memory, present));
+                        }));
     }
 
     private Tables createTables() {
         return new Tables(new BlockLog(new BlockSlots(bucketCount), chunkBytes), new byte[getSlotCount()]);
     }
 
-    private void finishResize(CacheMemory owner, Resize resize) {
-        if (tables == null && resize.tables() != null) {
-            scheduleLimitCheck();
+    private void finishGrowth(CacheMemory owner, Growth growth) {
+        if (tables == null) {
+            scheduleLimitCheck(owner);
         }
-        tables = resize.tables();
-        if (tables != null && resize.newChunk() != null) {
-            tables.log().addChunk(resize.newChunk());
-        }
-        releaseExcess(owner, resize.maxChunkCount());
+        tables = growth.tables();
+        tables.log().addChunk(growth.chunk());
     }
 
+    private void scheduleLimitCheck(CacheMemory owner) {
+        tasks.getLoop()
+                .schedule(CacheMemory.LIMIT_CHECK_INTERVAL_NANOS, () -> releaseExcess(owner, owner.getMaxChunkCount()));
+    }
+
+    /** Uses no blocking task, since their threads may all be waiting for the disk or for a processor. */
     private void releaseExcess(CacheMemory owner, int maxChunkCount) {
-        if (tables == null || tables.log().getChunkCount() <= maxChunkCount) {
-            isResizing = false;
+        if (tasks.isStopped() || tables == null) {
             return;
         }
-        MemorySegment chunk = tables.log().removeChunk();
-        tasks.runCleanup(() -> owner.releaseChunk(chunk));
+        if (tables.log().getChunkCount() <= maxChunkCount) {
+            scheduleLimitCheck(owner);
+            return;
+        }
+        owner.releaseChunk(tables.log().removeChunk());
         tasks.getLoop().executeBackground("block cache shrinking", () -> releaseExcess(owner, maxChunkCount));
-    }
-
-    private void scheduleLimitCheck() {
-        tasks.getLoop().schedule(LIMIT_CHECK_INTERVAL_NANOS, () -> {
-            if (!tasks.isStopped()) {
-                if (!isResizing) {
-                    resize(false);
-                }
-                scheduleLimitCheck();
-            }
-        });
     }
 
     /** Releases the memory. The engine's tasks must have stopped and ended. */
     public void close() {
         if (memory != null && tables != null) {
-            List<MemorySegment> chunks = tables.log().listChunks();
+            tables.log().listChunks().forEach(memory::releaseChunk);
             tables = null;
-            tasks.runCleanup(() -> chunks.forEach(memory::releaseChunk));
         }
     }
 

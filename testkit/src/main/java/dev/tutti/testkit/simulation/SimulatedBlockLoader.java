@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each read its own latency, so that those of one batch complete in any order, and fails some. Its cache memory is
@@ -40,13 +41,13 @@ record SimulatedBlockLoader(EventLoop loop, SimulatedDisk disk, LongSupplier fai
     }
 
     @Override
-    public int measureMaxChunkCount() {
+    public int getMaxChunkCount() {
         return disk.drawBlockCacheChunkCount();
     }
 
     @Override
-    public MemorySegment allocateChunk() {
-        return MemorySegment.ofArray(new byte[CHUNK_BYTES]);
+    public @Nullable MemorySegment allocateChunk(int heldChunkCount) {
+        return heldChunkCount < getMaxChunkCount() ? MemorySegment.ofArray(new byte[CHUNK_BYTES]) : null;
     }
 
     /** A later read of the chunk fails its checksum. */

@@ -17,6 +17,9 @@ public final class SimulatedDisk {
     /** A crash-consistent copy of a disk. */
     public record Image(List<Path> directories, Map<Path, byte[]> files, long copyId) {}
 
+    private static final int MAX_RANDOM_CACHE_CHUNK_COUNT = 4;
+    private static final int DRAWS_PER_CACHE_LIMIT_CHANGE = 8;
+
     private final Simulation simulation;
     private final RandomGenerator random;
     private Namespace namespace = new Namespace();
@@ -24,8 +27,8 @@ public final class SimulatedDisk {
     private long capacityBytes = DEFAULT_CAPACITY_BYTES;
     private double cacheMissProbability = 0.1;
     private double blockLoadFailureProbability = 0.05;
-    private int minCacheChunkCount;
-    private int maxCacheChunkCount = 4;
+    private int cacheChunkCount = MAX_RANDOM_CACHE_CHUNK_COUNT;
+    private boolean isCacheChunkCountFixed;
     /** Stands for the inode numbers and birth times of all files. */
     private long copyId = 1;
 
@@ -217,12 +220,16 @@ public final class SimulatedDisk {
 
     /** Fixes the number of chunks that each shard's block cache may hold. By default it changes at random. */
     public void setBlockCacheChunkCount(int chunkCount) {
-        minCacheChunkCount = chunkCount;
-        maxCacheChunkCount = chunkCount;
+        cacheChunkCount = chunkCount;
+        isCacheChunkCountFixed = true;
     }
 
     int drawBlockCacheChunkCount() {
-        return random.nextInt(minCacheChunkCount, maxCacheChunkCount + 1);
+        // A limit that changed at each check would leave the caches almost empty.
+        if (!isCacheChunkCountFixed && random.nextInt(DRAWS_PER_CACHE_LIMIT_CHANGE) == 0) {
+            cacheChunkCount = random.nextInt(MAX_RANDOM_CACHE_CHUNK_COUNT + 1);
+        }
+        return cacheChunkCount;
     }
 
     boolean drawBlockLoadFailure() {
