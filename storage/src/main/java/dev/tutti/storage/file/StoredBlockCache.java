@@ -133,8 +133,11 @@ public final class StoredBlockCache {
         isGrowing = true;
         int chunkCount = getChunkCount();
         tasks.getLoop()
-                .requireSuccess(tasks.runNow(WorkClass.BACKGROUND, () -> Optional.ofNullable(memory.allocateChunk(chunkCount))
-                                .map(chunk -> new Growth(chunk, oldTables == null ? createTables() : oldTables)))
+                .requireSuccess(tasks.runNow(
+                                WorkClass.BACKGROUND,
+                                () -> Optional.ofNullable(memory.allocateChunk(chunkCount))
+                                        .map(chunk ->
+                                                new Growth(chunk, oldTables == null ? createTables() : oldTables)))
                         .thenAccept(growth -> {
                             isGrowing = false;
                             growth.ifPresent(present -> finishGrowth(memory, present));
