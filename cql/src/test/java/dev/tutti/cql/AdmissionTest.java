@@ -128,6 +128,24 @@ class AdmissionTest {
         assertThat(client.receiveAll()).hasSize(100).hasOnlyElementsOfType(Void.class);
     }
 
+    @Test
+    void refusesNoRequestOfOneSlowSessionWhileTheLimitIsLow() {
+        var defaultNode = new TestNode();
+        TestClient slowClient = defaultNode.connect();
+        slowClient.run("CREATE TABLE t (k int PRIMARY KEY)");
+        defaultNode.data.setFixedDelay(Duration.ofMillis(300));
+        for (int period = 0; period < 20; period++) {
+            slowClient.run(INSERT.query);
+        }
+
+        sendWrites(slowClient, 1_024);
+        defaultNode.simulation.runFor(Duration.ofSeconds(1));
+        assertThat(slowClient.getConnection().getInFlightCount()).isGreaterThan(500);
+        defaultNode.simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(slowClient.receiveAll()).hasSize(1_024).hasOnlyElementsOfType(Void.class);
+    }
+
     private static void sendWrites(TestClient sender, int count) {
         var frames = new ByteWriter();
         for (int streamId = 0; streamId < count; streamId++) {

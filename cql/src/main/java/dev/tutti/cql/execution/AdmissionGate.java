@@ -37,6 +37,13 @@ public final class AdmissionGate {
     }
 
     private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** The timeout while the backlog is small. */
+    private static final long LONG_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** The stock Java driver's limit for a connection, so that a single session is not refused for its own backlog. */
+    private static final int MAX_SMALL_BACKLOG_COUNT = 1024;
+
     private static final long EXPIRY_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     /** An iteration starts waiting requests for this long. Longer iterations would delay the clients that do not wait. */
@@ -45,7 +52,7 @@ public final class AdmissionGate {
     /** A connection that has carried no read or write, such as a driver's control connection, may always run this many. */
     private static final int MAX_EXEMPT_REQUEST_COUNT = 16;
 
-    /** The queues of all shards aim at this fraction of the request pool's shared part, and stay within twice that. */
+    /** The queues of all shards aim at this fraction of the request pool's shared part, and a large backlog stays within twice that. */
     private static final int POOL_SHARE_DIVISOR = 4;
 
     private static final int REQUEST_OVERHEAD_BYTES = 64;
@@ -107,13 +114,18 @@ public final class AdmissionGate {
         long addedBytes = bodyBytes + REQUEST_OVERHEAD_BYTES;
         long totalBytes = queuedBytes + addedBytes;
         long equalizedBytes = (session.getAdmissionQueue().byteCount + addedBytes) * (waitingSessions.size() + 1);
-        boolean hasRoom = totalBytes <= (equalizedBytes <= targetQueuedBytes ? 2 : 1) * targetQueuedBytes
+        long maxBytes = (equalizedBytes <= targetQueuedBytes ? 2 : 1) * targetQueuedBytes;
+        boolean hasRoom = (totalBytes <= maxBytes || isBacklogSmall())
                 && (totalBytes <= reservation.getByteCount()
                         || reservation.tryResize(totalBytes + targetQueuedBytes / RESERVATION_STEP_DIVISOR));
         if (!hasRoom) {
             refuse(session, streamId, 0);
         }
         return hasRoom;
+    }
+
+    private boolean isBacklogSmall() {
+        return shard.getInFlightCount() <= Math.min(MAX_SMALL_BACKLOG_COUNT, limit.getMaxCount());
     }
 
     /** Starts or refuses request later, unless session closes. Call {@link #tryReserve} first. */
@@ -201,7 +213,7 @@ public final class AdmissionGate {
         for (int count = waitingSessions.size(); count > 0; count--) {
             Session session = waitingSessions.remove();
             ArrayDeque<WaitingRequest> requests = session.getAdmissionQueue().requests;
-            while (!requests.isEmpty() && nowNanos - requests.getFirst().receivedNanos() >= TIMEOUT_NANOS) {
+            while (!requests.isEmpty() && nowNanos - requests.getFirst().receivedNanos() >= (isBacklogSmall() ? LONG_TIMEOUT_NANOS : TIMEOUT_NANOS)) {
                 WaitingRequest request = removeOldest(session);
                 refuse(session, request.streamId(), nowNanos - request.receivedNanos());
             }

@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 final class ConcurrencyLimit {
     static final int OVERLOADED_COUNT = 1024;
     static final int MIN_COUNT = 128;
-    static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+    static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** A period is congested if more than one request in this many was slow. */
@@ -56,7 +56,7 @@ final class ConcurrencyLimit {
         countRequest(nowNanos);
     }
 
-    /** Records that a running request has ended with Overloaded. */
+    /** Records that a coordinator or a replica has refused a running request. */
     void recordRefusal(long nowNanos) {
         refusedCount++;
         countRequest(nowNanos);

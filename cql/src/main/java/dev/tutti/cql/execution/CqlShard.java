@@ -174,7 +174,8 @@ public final class CqlShard {
         long nowNanos = loop.getClock().getMonotonicNanos();
         if (error == null && kind != RequestKind.OTHER) {
             concurrencyLimit.recordSuccess(nowNanos - runStartNanos, nowNanos);
-        } else if (error == ErrorCode.OVERLOADED) {
+        } else if (error == ErrorCode.OVERLOADED || error == ErrorCode.WRITE_FAILURE) {
+            // A write that replicas refuse gets WriteFailure, since another may have applied it.
             concurrencyLimit.recordRefusal(nowNanos);
         }
         admissionGate.scheduleStart();
