@@ -95,17 +95,17 @@ public final class AdmissionGate {
                         || (!session.hasAccessedData() && session.getInFlightCount() < MAX_EXEMPT_REQUEST_COUNT));
     }
 
-    /** Reads that wait for result memory do not count, since they load no replica. */
     private int getRunningCount() {
-        return shard.getInFlightCount() - shard.getWaitingCount() - queuedCount;
+        return shard.getInFlightCount() - queuedCount;
     }
 
+    /** The bound on the total leaves out the reads that wait for memory, or clients that do not read could exhaust it. */
     private boolean isBelowEqualShare(Session session) {
         long runningCount = session.getInFlightCount()
                 - session.getAdmissionQueue().requests.size();
         int connectionCount = shard.getBusyConnectionCount() + (session.getInFlightCount() == 0 ? 1 : 0);
         return (runningCount + 1) * connectionCount <= limit.getCount()
-                && getRunningCount() < limit.getMaxCount() + limit.getCount();
+                && getRunningCount() - shard.getWaitingCount() < limit.getMaxCount() + limit.getCount();
     }
 
     /** Answers Overloaded and returns false unless the queue of session has memory for a request of bodyBytes. */
@@ -213,7 +213,9 @@ public final class AdmissionGate {
         for (int count = waitingSessions.size(); count > 0; count--) {
             Session session = waitingSessions.remove();
             ArrayDeque<WaitingRequest> requests = session.getAdmissionQueue().requests;
-            while (!requests.isEmpty() && nowNanos - requests.getFirst().receivedNanos() >= (isBacklogSmall() ? LONG_TIMEOUT_NANOS : TIMEOUT_NANOS)) {
+            while (!requests.isEmpty()
+                    && nowNanos - requests.getFirst().receivedNanos()
+                            >= (isBacklogSmall() ? LONG_TIMEOUT_NANOS : TIMEOUT_NANOS)) {
                 WaitingRequest request = removeOldest(session);
                 refuse(session, request.streamId(), nowNanos - request.receivedNanos());
             }

@@ -167,19 +167,19 @@ public final class CqlShard {
     void recordRequest(
             RequestKind kind,
             @Nullable ErrorCode error,
-            long startNanos,
-            long runStartNanos,
+            long arrivalNanos,
+            long waitNanos,
             String description,
             long token) {
         long nowNanos = loop.getClock().getMonotonicNanos();
         if (error == null && kind != RequestKind.OTHER) {
-            concurrencyLimit.recordSuccess(nowNanos - runStartNanos, nowNanos);
+            concurrencyLimit.recordSuccess(nowNanos - arrivalNanos, nowNanos);
         } else if (error == ErrorCode.OVERLOADED || error == ErrorCode.WRITE_FAILURE) {
             // A write that replicas refuse gets WriteFailure, since another may have applied it.
             concurrencyLimit.recordRefusal(nowNanos);
         }
         admissionGate.scheduleStart();
-        observer.recordRequest(index, kind, error, nowNanos - startNanos, description, token);
+        observer.recordRequest(index, kind, error, waitNanos + nowNanos - arrivalNanos, description, token);
     }
 
     public void recordBackdatedWrite() {

@@ -51,7 +51,7 @@ final class ResultQueue {
     private @Nullable Cancellable timeout;
     private @Nullable CompletableFuture<Void> writability;
 
-    /** @param isForLargeResults if false, the waits are short, and count toward the {@link ConcurrencyLimit} instead */
+    /** @param isForLargeResults if false, the waits are short, and only the {@link ConcurrencyLimit} bounds their number */
     ResultQueue(CqlShard shard, ResponseWriter responses, boolean isForLargeResults) {
         this.isForLargeResults = isForLargeResults;
         this.shard = shard;

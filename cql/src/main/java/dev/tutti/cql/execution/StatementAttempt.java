@@ -333,7 +333,7 @@ public final class StatementAttempt {
 
     private void finishResult() {
         isEnded = true;
-        context.finish(null, startNanos);
+        context.finish(null);
     }
 
     /**

@@ -106,7 +106,7 @@ public final class StatementContext {
     public void refuse(Throwable failure) {
         CqlException error = toError(failure);
         error.writeBody(session.getResponses().beginFrame(streamId, Frame.ERROR, List.of()));
-        finish(error.getCode(), arrivalNanos);
+        finish(error.getCode());
     }
 
     CqlException toError(Throwable failure) {
@@ -125,11 +125,11 @@ public final class StatementContext {
                 .writeInt(resultKind.ordinal() + 1);
     }
 
-    void finish(@Nullable ErrorCode error, long attemptStartNanos) {
+    void finish(@Nullable ErrorCode error) {
         session.getResponses().endFrame();
         session.addInFlightCount(-1);
         memory.release(false);
-        session.getShard().recordRequest(kind, error, arrivalNanos - waitNanos, attemptStartNanos, description, token);
+        session.getShard().recordRequest(kind, error, arrivalNanos, waitNanos, description, token);
     }
 
     /** Passes a write through the shard's gate, which orders it by clientTimestampMicros. */
