@@ -106,3 +106,32 @@ and 220,000 at 16 to 21 µs on 1441405. At 110,000/s two shards cost 1 to 2.5 µ
 
 In those runs three clusters shared one disk, and this build's write p99 at 110,000/s was 9 to 12 ms where 1441405 had 3.0 to 4.5. Alone or
 beside one more cluster of this build it was 3.3 to 4.9 ms. The cause was not established.
+
+## Spending idle processors on latency
+
+The target of 35 µs at 110,000 operations/s was withdrawn, since a node at that rate leaves five of its eight processors idle. Commit 5b80efd6 has the switches.
+One cluster of 3 × 8 cores, variants taking turns every 3 s, three windows each, at most 0.1% steal. Cells are the range of p99 in ms.
+
+| Healthy | Read p50 | Read p99 | Write p99 | CPU, µs |
+|---|---|---|---|---|
+| The former policy, which chose 2 threads | 0.69 | 1.4 to 1.6 | 2.4 to 2.6 | 54 |
+| 3 threads | 0.61 | 1.2 to 1.3 | 2.2 to 2.4 | 77 |
+| 2 threads that poll for 200 µs | 0.59 | 1.3 to 1.8 | 2.3 to 2.8 | 60 |
+| **3 threads that poll** | 0.42 | 0.9 to 1.4 | 2.0 to 2.4 | 86 |
+| The same, each bound to a processor | 0.44 | 1.0 to 1.2 | 2.0 to 2.3 | 87 |
+| The same, with a sync every 200 µs | 0.44 | 1.0 to 1.7 | 1.9 to 2.3 | 94 |
+| The same, and the log's thread polls | 0.46 | 1.0 to 1.6 | 1.6 to 2.2 | 90 |
+
+| One node down, commit e7e190a4 | Read p50 | Read p99 | Write p99 | CPU, µs |
+|---|---|---|---|---|
+| The former policy | 0.71 | 1.9 to 3.1 | 3.1 to 5.3 | 70 |
+| **The new policy**, without the window of the kill | 0.47 | 1.5 to 1.7 | 2.7 to 2.9 | 85 |
+| 3 threads; 6 threads | 0.49; 0.41 | 1.5 to 1.9; 1.2 to 1.6 | 2.7 to 3.2; 2.5 to 3.0 | 59; 112 |
+| The new policy with a sync every 400 µs, and no fill interval | 0.55 | 1.5 to 1.8 | 2.4 to 2.7 | 61 |
+
+So a node with four or more processors of its own adds a thread at 35% of work, and polls. A peer's failure raises the work by half, which those threads absorb,
+so no rule for a lost peer was needed. A decrease must leave the threads at 80% of that threshold, so one no longer fills a thread. Binding gained nothing.
+More syncs gain 0.2 ms for 2.5 times the disk operations, so the fill interval stays.
+
+Polling would harm a machine whose processors are shared. A thread therefore compares the time for which it did not sleep with its CPU time, which
+covers preemption and steal alike. After losing 15% of 100 ms it follows the former policy for 2 s.

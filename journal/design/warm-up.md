@@ -67,3 +67,14 @@ made it worse, at 29,000 requests.
 | A new node, under any load | The same, at a low priority | At `warm_up_timeout` |
 | Less load, on [reserved processors](../../docs/configuration.md#processors) | Only the failure, the return and the join | At 40% of `warm_up_timeout` |
 | Less load otherwise; a restart while no other node serves; one processor | None | |
+
+## Eight processors
+
+On eight processors under load the warm-up ran to its timeout, and the port opened 28 s after the restart. By itself it needs 31 s of compiler time,
+which kept the default three optimizing threads busy for 10 s; seven threads in all ended after 9 s. It also began only after the catch-up, and its test for an
+idle compiler, 200 ms a second, ignored the number of threads.
+
+A node with spare processors now warms up beside its catch-up, with seven compiler threads, and ends when they are 15% busy. Its own shards do not poll until it serves.
+The first version ran the scratch cluster and the compilers at a low priority, to protect the catch-up. It opened the port after 16.7 to 21.7 s, because the
+starved load then needed 11 to 14 s for its minimum of 50,000 requests. Both keep their priority now, and the batches are larger.
+[The measurements](../measurements/tail-latency.md) have the result.

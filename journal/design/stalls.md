@@ -1,0 +1,52 @@
+# A cause for every slow request
+
+## Problem
+
+The p99 of single seconds rose from 2.5 ms to between 5 and 25 ms at a kill, a catch-up and a flush. Each earlier search used a temporary patch,
+and an operator had only `loop_overruns`, which names long tasks but not queues, lost processors or the log.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Timestamps in every request, returned by the replicas | Changes every message and costs every request, to explain 1% of them |
+| JDK Flight Recorder | It knows neither the loop's iterations nor the run queue, and its stream is parsed by a thread that allocates heavily |
+| A watchdog that samples a stalled thread's stack | Each sample is a safepoint, which itself stalled other loops for up to 16 ms. Commit b91c2c86 has it, for diagnosis |
+| **Record stalls, and match slow requests to them by time** | Chosen. A fast request pays one comparison |
+
+A loop thread records an iteration, a wakeup or a log write of over 1 ms. It reads its run queue time, the count of loaded classes and the
+collector's counts every 2 ms while it has work, and at each stall. Their increase selects the cause. The node matches a sample of its slowest 1%
+to its own stalls. The benchmark matches the slowest 1% of each second to the stalls of all nodes and of the driver's I/O threads, which a task probes every 500 µs.
+The cost was not measured by itself.
+
+Matching by time can name a stall that the request did not wait for. A restarting node is preempted all the time, so it is often named although
+hardly a request waits for it.
+
+## Two false causes of the first version
+
+- A task from another thread that had run before the next poll left its time of arrival behind. The whole following sleep then counted as a late wakeup,
+  and was named for 26 to 45% of a healthy cluster's slow requests.
+- With samples every 10 ms, the run queue time of twenty ordinary wakeups could pass for a preemption. The period is now 2 ms.
+
+## What it found
+
+[The measurements](../measurements/tail-latency.md) have the runs.
+
+| Cause | Evidence | Remedy |
+|---|---|---|
+| The client's I/O threads at 300,000 operations/s | 64 to 100% of the slow requests, with p99 of 7 to 500 ms. A request costs such a thread 12.5 µs and its sender 6.6, nearly all in the driver | None; the client needs more than eight processors |
+| The client's I/O threads at a kill | 81 to 84% of that second's slow requests. The driver links about 25 classes there, and fails the requests in flight | None; it is the stock driver |
+| A loop waited 10 to 24 ms for the lock of the compilers' queue | `SUSPENDED` at the kill, a join and the first pull; no safepoint; a wall-clock profile showed `CompileBroker::compile_method_base` | Compilers keep their priority on a node with spare processors |
+| A loop waited for a worker pool's queue | The watchdog found it in `LinkedBlockingQueue.signalNotEmpty`, 21 times in two runs | A lock-free queue, and background threads that start with the node. Not measured by itself |
+| A driver's control connection moves, 1.3 s after a kill | `TASK ClientSocket`: 17 stalls, 79 ms in all, the longest 16 ms | The warm-up compiled each of those statements once, since the cache then had it. It now does so 24 times: 7 stalls, 20 ms, the longest 4 ms |
+
+I caused most of the third myself. Compiler threads come and go, and one that the fast compiler starts inherits its normal priority. I took that for a
+leak in the demotion, and fixed their number. All six then ran at nice 12, and the kill's window rose from 4.7 to 5.5 ms in spite of more shard threads.
+
+Computing `system.peers` on a worker was built and dropped: the event that removes a draining node's alias must follow that response, and then overtook it.
+
+## Left
+
+- Adopting an epoch takes a shard 5 to 7 ms, in the interpreter, several times per join.
+- Each status request takes every shard 1 to 3 ms, and the benchmark sends two a second during a catch-up.
+- Steps of repair take 1 to 3 ms until they are compiled.
