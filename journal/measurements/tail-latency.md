@@ -21,7 +21,9 @@ They also differ in unrelated changes, such as confirmed reads and the exclusion
 | The same with 3 bound threads that poll | 1.0, 2.1 | 1.7, 3.2 | 2.2, 3.6 | 28.3 | 0 | Passes |
 | e7e190a4: the new policy, and all compilers demoted | 1.5, 2.4 | 3.8, **5.6** | 2.7, **5.8** | 18.6 | 0.1 | Fails |
 | b91c2c86: lock-free worker queues; with the watchdog | 1.2, 2.2 | 4.0, **5.5** | 2.4, 3.8 | 18.2 | 0 | Fails |
-FINAL
+
+The next change, 5fd346c6, gives the compilers their priority back and speeds up the warm-up. **It has not been timed on this shape.** On a busy machine, the
+wait for the compilers' lock left the loops' wall-clock profile, and the warm-up fell from 12.0 to 8.3 s, in one run each.
 
 ## Higher rates
 
