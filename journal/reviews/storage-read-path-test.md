@@ -18,6 +18,9 @@ A partition cache of 64 KiB made the base run use zstd, and the files left the p
 
 Under `--memory-limit 1g` with a full block cache, 64 writers of 8 MiB, 200 scans, 100 readers of 8 MiB and a `COPY TO` in the same cgroup did not get the node killed.
 
+On a loop device with sectors of 4 KiB, 8,000 reads from the disk were right. Of 14 obsolete files that had another link or an open reader, none was truncated.
+When that device lost all its sectors, the node stopped, and gave no wrong answer.
+
 Seven of eight earlier scripts for disk faults passed. The one for a full replica that misses deletes failed once by its threshold: 69 MiB returned, and it expects over 70.
 That replica had caught up, and held 411 KiB of data. It had reported a full disk after 20 rows, so the script wrote too little. A second run passed, and left 135 MiB in use, against 161 MiB with 052ba24f.
 
@@ -33,4 +36,4 @@ That replica had caught up, and held 411 KiB of data. It had reported a full dis
 - A node on a volume of 500 MiB logged a full disk with about 1 MiB of data, and then took writes. Its spare files are the suspect.
 - `FreeMemory` cannot see the limit of a parent cgroup outside the container's mount. In version 1, `hierarchical_memory_limit` would show it.
 - A compaction treats a corrupt index as lost even while an intact copy is in memory. With one copy, it could save those rows.
-- Not tried: shards that move between threads under heavy disk reads, devices with sectors of 4 KiB, cgroups of version 2, and files shipped between releases.
+- Not tried: shards that move between threads under heavy disk reads, a real `EIO` from a single sector, cgroups of version 2, and files shipped between releases.
