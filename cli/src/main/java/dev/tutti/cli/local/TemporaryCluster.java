@@ -2,10 +2,12 @@ package dev.tutti.cli.local;
 
 import dev.tutti.cli.support.CommandException;
 import dev.tutti.cli.support.Errors;
+import dev.tutti.server.runtime.Linux;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 
 /** A {@link LocalCluster} whose nodes end when it is closed or this process exits. */
@@ -31,7 +33,17 @@ final class TemporaryCluster implements AutoCloseable {
         if (cluster.getNodes().stream().anyMatch(LocalNode::isRunning)) {
             throw new CommandException("another run is using the cluster in " + directory);
         }
+        if (keepsData && layout.memoryLimit() != null && Linux.IS_AVAILABLE) {
+            evictFiles();
+        }
         Runtime.getRuntime().addShutdownHook(new Thread(this::close, "delete-cluster"));
+    }
+
+    /** Pages that a run without a limit has cached are not charged to the nodes, and would serve their reads. */
+    private void evictFiles() throws IOException {
+        try (Stream<Path> files = Files.walk(directory)) {
+            files.filter(Files::isRegularFile).forEach(Linux::evictFile);
+        }
     }
 
     LocalCluster getCluster() {

@@ -45,6 +45,7 @@ public final class Linux {
 
     private static final int POSIX_FADV_RANDOM = 1;
     private static final int POSIX_FADV_WILLNEED = 3;
+    private static final int POSIX_FADV_DONTNEED = 4;
     private static final int O_WRONLY_CLOEXEC = 0x80001;
     private static final int F_SETSIG = 10;
     private static final int F_SETLEASE = 1024;
@@ -161,13 +162,18 @@ public final class Linux {
     /** Returns a read-only descriptor without readahead, or a negative value on failure. */
     static int openForPointReads(Path file) {
         int descriptor = openDescriptor(file, O_RDONLY_CLOEXEC);
-        try {
-            if (descriptor >= 0) {
-                var _ = (int) Functions.FADVISE.invokeExact(descriptor, 0L, 0L, POSIX_FADV_RANDOM);
-            }
-            return descriptor;
-        } catch (Throwable e) {
-            throw new IllegalStateException("cannot call posix_fadvise", e);
+        if (descriptor >= 0) {
+            adviseAccess(descriptor, 0, 0, POSIX_FADV_RANDOM);
+        }
+        return descriptor;
+    }
+
+    /** Removes the clean pages of file from the page cache, whichever control group they are charged to. */
+    public static void evictFile(Path file) {
+        int descriptor = openDescriptor(file, O_RDONLY_CLOEXEC);
+        if (descriptor >= 0) {
+            adviseAccess(descriptor, 0, 0, POSIX_FADV_DONTNEED);
+            closeDescriptor(descriptor);
         }
     }
 
@@ -188,8 +194,13 @@ public final class Linux {
 
     /** Starts to read exactly these bytes into the page cache. A read that finds them there starts no readahead. */
     static void prefetchBytes(int descriptor, long position, long length) {
+        adviseAccess(descriptor, position, length, POSIX_FADV_WILLNEED);
+    }
+
+    /** @param length 0 for the rest of the file */
+    private static void adviseAccess(int descriptor, long position, long length, int advice) {
         try {
-            var _ = (int) Functions.FADVISE.invokeExact(descriptor, position, length, POSIX_FADV_WILLNEED);
+            var _ = (int) Functions.FADVISE.invokeExact(descriptor, position, length, advice);
         } catch (Throwable e) {
             throw new IllegalStateException("cannot call posix_fadvise", e);
         }
