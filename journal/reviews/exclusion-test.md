@@ -17,7 +17,7 @@ Before each outage one rack missed the writes of the other two. No answer was wr
 
 | Test | Runs |
 |---|---|
-| A rack is killed, paused or cut off. Another node gets an image from before or after the exclusion, with or without its marker, or is replaced | 8 with factor 3, 4 with factor 5 |
+| A rack is killed, paused or cut off. Another node gets an image from before or after the exclusion, with or without its marker, or is replaced | 7 with factor 3, 4 with factor 5 |
 | In three of those, the excluded rack reaches only that node while it covers the others. In one, two survivors reboot together | |
 | In those without a kill, the rack returns, and another is cut off up to 3 s later | |
 | During an exclusion: a join, two reboots, an image from before the join, and a decommission | 1 |
