@@ -16,8 +16,8 @@ public final class BackgroundController {
     private final BackgroundShare disk;
 
     public BackgroundController(long nowNanos, int shardCount) {
-        processor = new BackgroundShare(nowNanos, MIN_PROCESSOR_SHARE, false);
-        disk = new BackgroundShare(nowNanos, MIN_DISK_SHARE / shardCount, true);
+        processor = new BackgroundShare(nowNanos, MIN_PROCESSOR_SHARE);
+        disk = new BackgroundShare(nowNanos, MIN_DISK_SHARE / shardCount);
     }
 
     BackgroundShare getProcessor() {

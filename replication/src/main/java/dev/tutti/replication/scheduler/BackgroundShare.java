@@ -21,20 +21,15 @@ final class BackgroundShare {
     private static final int MIN_SLOW_COUNT = 3;
 
     private final double minShare;
-    private final boolean isCommon;
     private volatile double share = 1;
     private volatile long lastUseNanos;
     private long periodStartNanos;
     private long requestCount;
     private long slowCount;
 
-    /**
-     * @param minShare what background work keeps however slow live operations are, so that it always finishes
-     * @param isCommon whether one shard's use of the resource delays the other loops too
-     */
-    BackgroundShare(long nowNanos, double minShare, boolean isCommon) {
+    /** @param minShare what background work keeps however slow live operations are, so that it always finishes */
+    BackgroundShare(long nowNanos, double minShare) {
         this.minShare = minShare;
-        this.isCommon = isCommon;
         lastUseNanos = nowNanos - 2 * PERIOD_NANOS;
         periodStartNanos = nowNanos;
     }
@@ -57,9 +52,9 @@ final class BackgroundShare {
         lastUseNanos = nowNanos;
     }
 
-    /** Returns whether another shard's background work may have delayed an operation that ends now. */
-    boolean isContended(long nowNanos) {
-        return isCommon && nowNanos - lastUseNanos < 2 * PERIOD_NANOS;
+    /** Returns whether any shard's background work may have delayed an operation that ends now. */
+    boolean isInUse(long nowNanos) {
+        return nowNanos - lastUseNanos < 2 * PERIOD_NANOS;
     }
 
     /** Adds the requests that a shard finished since its last report, and adjusts the share once per period. */

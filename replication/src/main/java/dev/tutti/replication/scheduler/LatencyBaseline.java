@@ -20,12 +20,28 @@ final class LatencyBaseline {
 
     private static final double MAX_RAISED_NANOS = (double) TimeUnit.MILLISECONDS.toNanos(3);
 
+    /** Otherwise the p99 of a cold start or a stall would excuse background work for as long as that work lasts. */
+    private static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     private double p99Nanos = MAX_RAISED_NANOS;
+    private long lastSampleNanos;
+
+    LatencyBaseline(long nowNanos) {
+        lastSampleNanos = nowNanos;
+    }
 
     /** Adds a request that ran while background work was at or below its floor. */
-    void addSample(long latencyNanos) {
+    void addSample(long nowNanos, long latencyNanos) {
+        lastSampleNanos = nowNanos;
         double direction = latencyNanos > p99Nanos ? QUANTILE : QUANTILE - 1;
         p99Nanos = Math.max(MIN_P99_NANOS, p99Nanos * (1 + RELATIVE_STEP * direction));
+    }
+
+    /** Forgets a high estimate without recent samples. Slow requests then lower the share until it is measured again. */
+    void expireEstimate(long nowNanos) {
+        if (nowNanos - lastSampleNanos > EXPIRY_NANOS) {
+            p99Nanos = Math.min(p99Nanos, MAX_RAISED_NANOS);
+        }
     }
 
     boolean isSlow(long latencyNanos) {

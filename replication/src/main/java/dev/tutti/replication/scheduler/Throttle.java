@@ -16,10 +16,9 @@ final class Throttle {
     private static final long MAX_IDLE_NANOS = BackgroundShare.PERIOD_NANOS / 10;
 
     private final BackgroundShare share;
-    private final LatencyBaseline baseline = new LatencyBaseline();
+    private final LatencyBaseline baseline;
     private long creditNanos;
     private long creditUpdateNanos;
-    private long previousPeriodUsedNanos;
     private long periodUsedNanos;
     private long reportNanos;
     private long operationCount;
@@ -27,15 +26,14 @@ final class Throttle {
 
     Throttle(BackgroundShare share, long nowNanos) {
         this.share = share;
+        baseline = new LatencyBaseline(nowNanos);
         creditUpdateNanos = nowNanos;
         reportNanos = nowNanos;
     }
 
     void recordLatency(long nowNanos, long latencyNanos) {
-        boolean isIdle =
-                Math.max(previousPeriodUsedNanos, periodUsedNanos) <= MAX_IDLE_NANOS && !share.isContended(nowNanos);
-        if (isIdle || share.isAtMinimum()) {
-            baseline.addSample(latencyNanos);
+        if (!share.isInUse(nowNanos) || share.isAtMinimum()) {
+            baseline.addSample(nowNanos, latencyNanos);
         }
         operationCount++;
         if (baseline.isSlow(latencyNanos)) {
@@ -47,7 +45,7 @@ final class Throttle {
     private void reportIfDue(long nowNanos) {
         if (nowNanos - reportNanos >= BackgroundShare.PERIOD_NANOS) {
             share.report(nowNanos, operationCount, slowCount);
-            previousPeriodUsedNanos = periodUsedNanos;
+            baseline.expireEstimate(nowNanos);
             periodUsedNanos = 0;
             reportNanos = nowNanos;
             operationCount = 0;

@@ -12,7 +12,7 @@ class BackgroundShareTest {
     /** The monotonic clock overflows during the first period. */
     private long nowNanos = Long.MAX_VALUE - 1;
 
-    private final BackgroundShare controller = new BackgroundShare(nowNanos, MIN_SHARE, false);
+    private final BackgroundShare controller = new BackgroundShare(nowNanos, MIN_SHARE);
     private final double initialShare = controller.getShare();
 
     @Test

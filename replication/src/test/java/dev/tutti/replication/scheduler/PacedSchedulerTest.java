@@ -16,10 +16,12 @@ import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.DoubleStream;
 import org.junit.jupiter.api.Test;
 
 class PacedSchedulerTest {
@@ -61,6 +63,41 @@ class PacedSchedulerTest {
         startEndlessJob(JobKind.REPAIR);
 
         assertThat(measureShare()).isCloseTo(BackgroundShare.MAX_SHARE, withinPercentage(5));
+    }
+
+    @Test
+    void keepsMostOfItsShareWhileItMeasuresSlowRequestsAgain() {
+        startSlowRequests(() -> true);
+        startEndlessJob(JobKind.REPAIR);
+
+        double meanShare =
+                DoubleStream.generate(this::measureShare).limit(12).average().orElseThrow();
+
+        assertThat(meanShare).isGreaterThan(0.8 * BackgroundShare.MAX_SHARE);
+    }
+
+    @Test
+    void forgetsSlowPeriodThatPrecededTheBackgroundWork() {
+        var isCold = new AtomicBoolean(true);
+        startRequests(scheduler, () -> isCold.get() ? 100 * MILLISECOND_NANOS : computeContendedLatencyNanos());
+        simulation.runFor(WINDOW);
+        startEndlessJob(JobKind.COMPACTION);
+        simulation.runFor(WINDOW);
+
+        isCold.set(false);
+        simulation.runFor(WINDOW);
+
+        assertThat(measureShare()).isLessThan(1);
+    }
+
+    @Test
+    void doesNotLearnBaselineFromBackgroundWorkOfAnotherShard() {
+        startEndlessJob(JobKind.COMPACTION);
+        simulation.runFor(WINDOW);
+        startRequests(new PacedScheduler(loop, controller), this::computeContendedLatencyNanos);
+        simulation.runFor(WINDOW.multipliedBy(20));
+
+        assertThat(measureShare()).isLessThan(1);
     }
 
     @Test
@@ -122,6 +159,17 @@ class PacedSchedulerTest {
         startOperations(scheduler::recordLatency, isSlow);
     }
 
+    /** Returns a latency that grows with the share of background work, with a random variation of a half. */
+    private long computeContendedLatencyNanos() {
+        double share = controller.getProcessor().getShare();
+        return (long) (4 * MILLISECOND_NANOS * share * loop.getRandom().nextDouble(1, 1.5));
+    }
+
+    /** One request in five takes latencyNanos, and the others take no time. */
+    private void startRequests(PacedScheduler shardScheduler, LongSupplier latencyNanos) {
+        startOperations(shardScheduler::recordLatency, latencyNanos);
+    }
+
     /** The log has a scheduler of its own, which sees no slices. */
     private void startSlowLogWrites(BooleanSupplier isSlow) {
         startOperations(new PacedScheduler(loop, controller)::recordDiskLatency, isSlow);
@@ -129,11 +177,13 @@ class PacedSchedulerTest {
 
     /** One operation in five is slow while isSlow holds. */
     private void startOperations(BiConsumer<Long, Long> recorder, BooleanSupplier isSlow) {
+        startOperations(recorder, () -> isSlow.getAsBoolean() ? 100 * MILLISECOND_NANOS : 0);
+    }
+
+    private void startOperations(BiConsumer<Long, Long> recorder, LongSupplier latencyNanos) {
         loop.scheduleRepeatedly(MILLISECOND_NANOS, () -> {
             for (int index = 0; index < 5; index++) {
-                recorder.accept(
-                        loop.getClock().getMonotonicNanos(),
-                        index == 0 && isSlow.getAsBoolean() ? 100 * MILLISECOND_NANOS : 0);
+                recorder.accept(loop.getClock().getMonotonicNanos(), index == 0 ? latencyNanos.getAsLong() : 0);
             }
         });
     }
