@@ -40,6 +40,7 @@ final class RecoveryCheck {
     void checkReplicas() {
         var _ = inspectReplicas(inspector -> {
             inspector.requireSoundWatermarks();
+            inspector.requireSoundBounds();
             inspector.requireSoundSummaries();
             inspector.recordPossibleReads(cluster.getHistory());
             return Optional.empty();

@@ -38,11 +38,15 @@ public final class PartitionSummarizer {
     /** Describes what a read of storage in the current task sees. The replica of the range must be readable. */
     public PartitionSummary summarizePartition(int keyspaceId, int range, PartitionKey key) {
         long maxHlcTime = context.storage().getMaxHlcTime(key);
-        long closedTimestamp = closedTimestampPublisher.getDurableClosedTimestamp();
         // No bound has passed the closed timestamp yet, so a hot partition is spared the cache misses below.
-        if (maxHlcTime > closedTimestamp) {
+        if (maxHlcTime > closedTimestampPublisher.getDurableClosedTimestamp()) {
             return maxHlcTime == Long.MAX_VALUE ? PartitionSummary.UNKNOWN : PartitionSummary.RECENTLY_WRITTEN;
         }
+        return summarizeRange(keyspaceId, range, maxHlcTime);
+    }
+
+    /** Returns the summary of any partition of the range whose greatest HLC time is maxHlcTime. */
+    public PartitionSummary summarizeRange(int keyspaceId, int range, long maxHlcTime) {
         RangeReplica replica = table.getReplica(keyspaceId, range);
         // An override counts a copy as complete although it may lack rows, which only an audit then restores.
         if (replica == null
@@ -51,7 +55,7 @@ public final class PartitionSummarizer {
             return PartitionSummary.UNKNOWN;
         }
         long completeHlcTime = replica.getCompleteHlcTime();
-        boolean isStalled = closedTimestamp - completeHlcTime > stallThresholdMicros;
+        boolean isStalled = closedTimestampPublisher.getDurableClosedTimestamp() - completeHlcTime > stallThresholdMicros;
         return new PartitionSummary(
                 maxHlcTime,
                 completeHlcTime,

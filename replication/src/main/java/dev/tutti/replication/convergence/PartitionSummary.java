@@ -41,7 +41,7 @@ public record PartitionSummary(long maxHlcTime, long completeHlcTime, long[] pai
     }
 
     /** Returns the HLC time up to which this copy has the atoms of source. */
-    private long findBound(PartitionSummary source) {
+    public long findBound(PartitionSummary source) {
         long bound = completeHlcTime;
         for (int index = 0; index < pairBounds.length; index += 2) {
             if (source.hasPairToken(pairBounds[index])) {

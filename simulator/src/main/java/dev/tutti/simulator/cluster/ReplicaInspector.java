@@ -17,6 +17,7 @@ import dev.tutti.core.data.RowSlice;
 import dev.tutti.core.data.Shards;
 import dev.tutti.core.data.Tokens;
 import dev.tutti.replication.convergence.Convergence;
+import dev.tutti.replication.convergence.PartitionSummarizer;
 import dev.tutti.replication.convergence.PartitionSummary;
 import dev.tutti.replication.convergence.ReadReadiness;
 import dev.tutti.replication.request.ConsistencyLevel;
@@ -41,6 +42,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -119,7 +121,21 @@ public final class ReplicaInspector {
             SortedMap<Integer, Long> watermarksByNodeId = findReadyReplicas(key);
             watermarksByNodeId.keySet().removeIf(nodeId -> !getReplicas(key).isCurrent(nodeId));
             watermarksByNodeId.forEach((sourceId, watermark) ->
-                    watermarksByNodeId.keySet().forEach(nodeId -> requireRepaired(key, sourceId, watermark, nodeId)));
+                    watermarksByNodeId.keySet().forEach(nodeId -> requireRepaired(key, sourceId, watermark, nodeId, "the watermark")));
+        }
+    }
+
+    /**
+     * Throws {@link AssertionError} if a readable replica lacks the effect of an atom that another one holds at or below
+     * the bound of their summaries. Unlike a proof of equality, this is also checked while the partition takes writes.
+     */
+    public void requireSoundBounds() {
+        for (PartitionKey key : rowsByKeyAndNodeId.keySet()) {
+            SortedMap<Integer, PartitionSummary> summaries = summarizeReadableReplicas(
+                    key, summarizer -> summarizer.summarizeRange(getTable(key).keyspaceId(), getRange(key), 0));
+            summaries.values().removeIf(summary -> !summary.isKnown());
+            summaries.forEach((sourceId, source) -> summaries.forEach((nodeId, summary) ->
+                    requireRepaired(key, sourceId, summary.findBound(source), nodeId, "the bound of its summary")));
         }
     }
 
@@ -129,7 +145,7 @@ public final class ReplicaInspector {
      */
     public void requireSoundSummaries() {
         for (PartitionKey key : rowsByKeyAndNodeId.keySet()) {
-            SortedMap<Integer, PartitionSummary> summaries = summarizeReadableReplicas(key);
+            SortedMap<Integer, PartitionSummary> summaries = summarizeReadableReplicas(key, summarizer -> summarizer.summarizePartition(getTable(key).keyspaceId(), getRange(key), key));
             summaries.forEach((nodeId, summary) -> {
                 byte[] rows = getRows(key, nodeId);
                 if (rows.length > 0 && new Mutation(key, rows).computeTimes().maxHlcTime() > summary.maxHlcTime()) {
@@ -155,15 +171,15 @@ public final class ReplicaInspector {
         }
     }
 
-    private SortedMap<Integer, PartitionSummary> summarizeReadableReplicas(PartitionKey key) {
+    private SortedMap<Integer, PartitionSummary> summarizeReadableReplicas(PartitionKey key, Function<PartitionSummarizer, PartitionSummary> summarize) {
         int keyspaceId = getTable(key).keyspaceId();
-        int range = Tokens.getRange(key.token(), metadata.getRangeCount());
+        int range = getRange(key);
         var summariesByNodeId = new TreeMap<Integer, PartitionSummary>();
         for (SimulatedNode node : nodes) {
             Convergence convergence = getConvergence(node, range);
             if (convergence.getEligibility().canRead(keyspaceId, range)) {
                 summariesByNodeId.put(
-                        node.getNodeId(), convergence.getSummarizer().summarizePartition(keyspaceId, range, key));
+                        node.getNodeId(), summarize.apply(convergence.getSummarizer()));
             }
         }
         return summariesByNodeId;
@@ -235,7 +251,7 @@ public final class ReplicaInspector {
     /** Returns the range watermark of each replica that answers reads, by node id. */
     private SortedMap<Integer, Long> findReadyReplicas(PartitionKey key) {
         int keyspaceId = getTable(key).keyspaceId();
-        int range = Tokens.getRange(key.token(), metadata.getRangeCount());
+        int range = getRange(key);
         var watermarksByNodeId = new TreeMap<Integer, Long>();
         for (SimulatedNode node : nodes) {
             Convergence convergence = getConvergence(node, range);
@@ -247,21 +263,21 @@ public final class ReplicaInspector {
         return watermarksByNodeId;
     }
 
-    private void requireRepaired(PartitionKey key, int sourceId, long watermark, int nodeId) {
+    private void requireRepaired(PartitionKey key, int sourceId, long maxHlcTime, int nodeId, String boundName) {
         byte[] rows = getRows(key, nodeId);
         if (Arrays.equals(rows, getRows(key, sourceId))) {
             return;
         }
         var repairedRows = new RowListWriter();
         for (RowCursor row = new RowCursor().reset(getRows(key, sourceId)); row.next(); ) {
-            repairedRows.copyRow(row, atom -> atom.hlcTime() <= watermark);
+            repairedRows.copyRow(row, atom -> atom.hlcTime() <= maxHlcTime);
         }
         List<Atom> expected =
                 mergeReplicas(key, List.of(rows, repairedRows.output().toByteArray()));
         if (!expected.equals(getLiveAtoms(key, nodeId))) {
             throw new AssertionError(
-                    "a copy is incomplete below the watermark: %s at nodeId=%d has%n%s, but with the atoms of nodeId=%d up to %d it has%n%s"
-                            .formatted(key, nodeId, getLiveAtoms(key, nodeId), sourceId, watermark, expected));
+                    "a copy is incomplete below %s: %s at nodeId=%d has%n%s, but with the atoms of nodeId=%d up to %d it has%n%s"
+                            .formatted(boundName, key, nodeId, getLiveAtoms(key, nodeId), sourceId, maxHlcTime, expected));
         }
     }
 
@@ -311,7 +327,10 @@ public final class ReplicaInspector {
     }
 
     private ReplicaSet getReplicas(PartitionKey key) {
-        return metadata.getReplicaSet(
-                getTable(key).keyspaceId(), Tokens.getRange(key.token(), metadata.getRangeCount()));
+        return metadata.getReplicaSet(getTable(key).keyspaceId(), getRange(key));
+    }
+
+    private int getRange(PartitionKey key) {
+        return Tokens.getRange(key.token(), metadata.getRangeCount());
     }
 }

@@ -21,6 +21,8 @@ public final class FaultSchedule {
 
     private static final int MIN_REDUNDANT_REPLICATION_FACTOR = 2;
 
+    private static final int RUNS_PER_READ_REPAIR_PHASE = 8;
+
     private final SimulatedCluster cluster;
     private final RandomGenerator random;
     private final FaultTimer timer;
@@ -98,6 +100,9 @@ public final class FaultSchedule {
                     List.of(losses::restoreOldDiskBesideStoppedNode, losses::restoreOldDiskBesideReshardingNode));
             enableSome(faults::cutNodePower, faults::cutAllPower, faults::changeShardCount);
             enableSome(losses::restoreOldDiskWithMarker, losses::restoreOldDiskWithMarker);
+        }
+        if (random.nextInt(RUNS_PER_READ_REPAIR_PHASE) == 0) {
+            atServingNode(selective::restrictToReadRepairs).run();
         }
         outages = isRedundant ? new OutageFaults(cluster, timer, supervisor, losses) : null;
         startDelay = outages != null && random.nextBoolean() ? outages.startOutage() : Duration.ZERO;

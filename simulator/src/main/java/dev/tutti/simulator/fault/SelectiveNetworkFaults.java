@@ -109,6 +109,18 @@ final class SelectiveNetworkFaults {
     }
 
     /**
+     * Lets only read repairs spread the writes that node coordinates, until the run heals. The complete HLC times stand
+     * still, and the other replicas import atoms below their pair watermarks.
+     */
+    void restrictToReadRepairs(SimulatedNode node) {
+        List<String> addresses = List.of(node.getAddress());
+        List<String> allAddresses = cluster.drawAddresses(1);
+        applyUntilHealed(Rule.drop(Traffic.WRITES, addresses, allAddresses));
+        applyUntilHealed(Rule.drop(Traffic.ROUNDS, addresses, allAddresses));
+        applyUntilHealed(Rule.drop(Traffic.ROUNDS, allAddresses, addresses));
+    }
+
+    /**
      * Makes writes arrive around the closed timestamp of their HLC time until the run heals, so that some replicas
      * admit them and others refuse them.
      */
