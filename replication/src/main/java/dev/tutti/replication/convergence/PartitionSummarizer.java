@@ -55,7 +55,8 @@ public final class PartitionSummarizer {
             return PartitionSummary.UNKNOWN;
         }
         long completeHlcTime = replica.getCompleteHlcTime();
-        boolean isStalled = closedTimestampPublisher.getDurableClosedTimestamp() - completeHlcTime > stallThresholdMicros;
+        boolean isStalled =
+                closedTimestampPublisher.getDurableClosedTimestamp() - completeHlcTime > stallThresholdMicros;
         return new PartitionSummary(
                 maxHlcTime,
                 completeHlcTime,

@@ -120,8 +120,9 @@ public final class ReplicaInspector {
         for (PartitionKey key : rowsByKeyAndNodeId.keySet()) {
             SortedMap<Integer, Long> watermarksByNodeId = findReadyReplicas(key);
             watermarksByNodeId.keySet().removeIf(nodeId -> !getReplicas(key).isCurrent(nodeId));
-            watermarksByNodeId.forEach((sourceId, watermark) ->
-                    watermarksByNodeId.keySet().forEach(nodeId -> requireRepaired(key, sourceId, watermark, nodeId, "the watermark")));
+            watermarksByNodeId.forEach((sourceId, watermark) -> watermarksByNodeId
+                    .keySet()
+                    .forEach(nodeId -> requireRepaired(key, sourceId, watermark, nodeId, "the watermark")));
         }
     }
 
@@ -145,7 +146,9 @@ public final class ReplicaInspector {
      */
     public void requireSoundSummaries() {
         for (PartitionKey key : rowsByKeyAndNodeId.keySet()) {
-            SortedMap<Integer, PartitionSummary> summaries = summarizeReadableReplicas(key, summarizer -> summarizer.summarizePartition(getTable(key).keyspaceId(), getRange(key), key));
+            SortedMap<Integer, PartitionSummary> summaries = summarizeReadableReplicas(
+                    key,
+                    summarizer -> summarizer.summarizePartition(getTable(key).keyspaceId(), getRange(key), key));
             summaries.forEach((nodeId, summary) -> {
                 byte[] rows = getRows(key, nodeId);
                 if (rows.length > 0 && new Mutation(key, rows).computeTimes().maxHlcTime() > summary.maxHlcTime()) {
@@ -171,15 +174,15 @@ public final class ReplicaInspector {
         }
     }
 
-    private SortedMap<Integer, PartitionSummary> summarizeReadableReplicas(PartitionKey key, Function<PartitionSummarizer, PartitionSummary> summarize) {
+    private SortedMap<Integer, PartitionSummary> summarizeReadableReplicas(
+            PartitionKey key, Function<PartitionSummarizer, PartitionSummary> summarize) {
         int keyspaceId = getTable(key).keyspaceId();
         int range = getRange(key);
         var summariesByNodeId = new TreeMap<Integer, PartitionSummary>();
         for (SimulatedNode node : nodes) {
             Convergence convergence = getConvergence(node, range);
             if (convergence.getEligibility().canRead(keyspaceId, range)) {
-                summariesByNodeId.put(
-                        node.getNodeId(), summarize.apply(convergence.getSummarizer()));
+                summariesByNodeId.put(node.getNodeId(), summarize.apply(convergence.getSummarizer()));
             }
         }
         return summariesByNodeId;
@@ -277,7 +280,8 @@ public final class ReplicaInspector {
         if (!expected.equals(getLiveAtoms(key, nodeId))) {
             throw new AssertionError(
                     "a copy is incomplete below %s: %s at nodeId=%d has%n%s, but with the atoms of nodeId=%d up to %d it has%n%s"
-                            .formatted(boundName, key, nodeId, getLiveAtoms(key, nodeId), sourceId, maxHlcTime, expected));
+                            .formatted(
+                                    boundName, key, nodeId, getLiveAtoms(key, nodeId), sourceId, maxHlcTime, expected));
         }
     }
 
