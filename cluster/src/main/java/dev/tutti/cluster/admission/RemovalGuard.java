@@ -48,6 +48,10 @@ public final class RemovalGuard {
         public HeldRanges {
             rebuildingRanges = Objects.requireNonNullElse(rebuildingRanges, Bytes.EMPTY);
         }
+
+        static boolean areRebuilt(List<HeldRanges> reports) {
+            return reports.stream().allMatch(held -> held.rebuildingRanges().length == 0);
+        }
     }
 
     record Query(UUID clusterId, long diskId) implements MemberContext.Request {}
@@ -90,9 +94,7 @@ public final class RemovalGuard {
     CompletableFuture<Boolean> isLocalNodeRebuilt() {
         return heldRangeSource == null
                 ? CompletableFuture.completedFuture(false)
-                : heldRangeSource
-                        .get()
-                        .thenApply(reports -> reports.stream().allMatch(held -> held.rebuildingRanges().length == 0));
+                : heldRangeSource.get().thenApply(HeldRanges::areRebuilt);
     }
 
     /** Like {@link Proposer#propose}. */

@@ -97,6 +97,31 @@ class ReplacementTest {
         assertThat(scenario.readAtAll(key)).containsExactly(1, 2);
     }
 
+    /** Seed 71000031: a power loss came between the end of a rebuild and its entry in the metadata. */
+    @Test
+    void countsRebootedReplacementThatAnswersThatItIsRebuilt() {
+        formCluster(1, LAYOUT);
+        scenario.simulation
+                .getNetwork()
+                .setDropFilter(message -> message.getRpcMethod().equals("paxos.vote")
+                        && message.sender().address().equals(first.getAddress()));
+        replaceNode(first);
+        scenario.converge();
+        assertThat(MemberHistory.of(scenario.cluster.getLatestMetadata()).rebuiltDiskIds())
+                .isEmpty();
+        second.getMachine().losePower();
+        first.getMachine().losePower();
+        first.start();
+        scenario.simulation.runUntil(first::isServing);
+
+        replaceNode(second);
+
+        assertThat(scenario.simulation.tryRunUntil(second::isServing, Duration.ofSeconds(5)))
+                .isTrue();
+        scenario.converge();
+        assertThat(scenario.readAtAll(key)).containsExactly(1);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void keepsRemainingRowsAndWarnsOnceLossIsAccepted(boolean isRemoval) {
