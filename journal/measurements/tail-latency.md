@@ -22,8 +22,22 @@ They also differ in unrelated changes, such as confirmed reads and the exclusion
 | e7e190a4: the new policy, and all compilers demoted | 1.5, 2.4 | 3.8, **5.6** | 2.7, **5.8** | 18.6 | 0.1 | Fails |
 | b91c2c86: lock-free worker queues; with the watchdog | 1.2, 2.2 | 4.0, **5.5** | 2.4, 3.8 | 18.2 | 0 | Fails |
 
-The next change, 5fd346c6, gives the compilers their priority back and speeds up the warm-up. **It has not been timed on this shape.** On a busy machine, the
+The next change, 5fd346c6, gives the compilers their priority back and speeds up the warm-up. On a busy machine, the
 wait for the compilers' lock left the loops' wall-clock profile, and the warm-up fell from 12.0 to 8.3 s, in one run each.
+
+Its only runs on this shape met a host that withheld much time, with 15 s of warm-up and 10 s healthy. **None passed.** A first run, with seed 41, exceeded
+its limit of 135 s and reported nothing.
+
+| Workload | Healthy | Outage | Catch-up and after | Port open, s | Steal, at most, % |
+|---|---|---|---|---|---|
+| `zolt`, seed 42 | **6.1, 9.4** | 4.5, **7.3** | **11, 15** | 20.0 | 18 |
+| `zolt`, seed 43 | 2.2, 3.8 | 2.1, 4.3 | 3.8, **6.4** | 14.9 | 0 in the outage, 0.8 in the worst window, 2.5 later |
+| `varied`, seed 7115, 50,000 listeners | **13, 22** | **18, 30** | **97, 107** | 30.0 | 31 |
+| A join, 4 × 6 cores | 4.1, **6.3** | | 4.3, **6.6** | | 3.2 |
+
+Seed 43 had the only quiet outage. No loop was suspended in the second of the kill, whose slow requests were the client's, and that window fell from 4.0 and 5.5 ms.
+Its worst window counts as a failure, since steal was under 1%; 70% of that window's worst second was the client's I/O threads. In the join, adopting an epoch
+explained 73% of a second with 13.5 ms. Whether polling itself raises steal on a crowded host was not established.
 
 ## Higher rates
 
