@@ -90,3 +90,44 @@ Pacing reads lowers the goodput, probably because the admitted mix shifts toward
 | 64 KiB, none | 0.6/5.7; 2.3/13 before | 105% |
 | 64 KiB, all | 0.7/4.8 | 105% |
 | 64 bytes, 27% | 4.0/16; 6.3/199, at 730,000 offered a second from the probe's two CPUs | 103%; 86% |
+
+## One gate
+
+With a rack down and three times the capacity offered, 43% of the capacity was served. The probe reproduced that with 51% and 46%, on two nodes of one CPU.
+
+**The first guess was wrong.** It blamed the cost of refusals, but a queue in front of the limit gave only 65%. A light client was fast meanwhile, which pointed at a queue per connection.
+A burst of 8,192 reads exhausts the result memory. From then on each read of the connection took a turn in its `ResultQueue`, a turn took a task, and an iteration runs few rounds of tasks.
+The backlog therefore outlasted the shortage. Now the small reads behind a turn start with it.
+
+| Option for the excess | Verdict |
+|---|---|
+| Stop reading the socket | Not built. A request's age in the socket is unknown, so nothing bounds the time to its refusal, and heartbeats wait too |
+| Refuse at once | The former design. Its refusals are fast, but the Java driver then spent 104 µs per success, against 70 µs |
+| **Queue the undecoded frames per connection, for 0.5 s** | Clients that bound their concurrency see no error. Under open-loop overload, a heavy client's successes and refusals both take 0.5 s |
+
+Each row adds one change. Two nodes with two shards and one CPU each, 64-byte values, 27% writes; semicolons separate runs.
+
+| Design | Goodput | Light client, p50 ms | Refusals, p99 ms |
+|---|---|---|---|
+| Before | 51%; 46% | 10; 23 | 11; 19 |
+| The gate | 65% | 13 | 549 |
+| Small reads start together | 145% | 100 | 594 |
+| An iteration starts waiting requests for 0.5 ms | 136% | 34 | 557 |
+| The final code | 47%; 157%; 55%; 95% | 39 to 43 | 541 to 553 |
+| The same, with one shard and a JVM that knows of one CPU | 233%; 229% | 19 | 524; 533 |
+
+These shares are rough. The nodes had no warm-up, and the compiler still took a third of the CPU at saturation, which understates the capacity. With two shards, the saturation rate of both builds
+was either about 17,000/s or about 35,000/s. In the runs with 47% and 55% it seems to have changed midway, since the nodes stayed slow afterwards. The cause was not found. Those nodes were pinned after their start, so two threads may have competed for one CPU.
+
+| Other cases | Before | After |
+|---|---|---|
+| 64 connections: goodput; light client's p99 | 148%; 385 ms | 182%; 136 ms |
+| Disks limited to 2,000 reads a second: goodput | 123%, probably by refusing the reads that need the disk | 97% |
+| The same: share of the light client's requests served; their p50 | 41%; 4 ms | 99%; 324 ms |
+| The Java driver, itself short of CPU: successes a second; p99 of errors | 17,100; 0.6 s | 21,500; 1.7 s |
+| 64 KiB values: goodput | 51%; 53% | 31%; 41%; then 66% |
+
+The limit on the disk was measured with a threshold for slow requests of 400 ms, which is now 200 ms. In the last row, 66% came from counting the reads that wait for memory toward the limit.
+**64 KiB values remain a miss** on such nodes: storage refuses writes already at saturation, and some refusals take 5 s.
+
+The coordinator's and storage's own limits remain, because they bound memory. Their refusals now lower the gate's limit.

@@ -19,7 +19,10 @@ Three nodes with 1 GiB each shared two cores with the clients; three runs of 40 
 
 **Second fix.** If the first run of a `SELECT` would wait, it assumes a result of 32 KiB, which the memory for small reads covers. If the result is larger, it starts over, at the cost of one read.
 
-**What remains.** A read of about 32 KiB or more still waits for the large one that is running, since that may hold more than its whole pool, and for the processors and the collector that it keeps busy.
+**Third fix.** A reservation of up to an eighth of the pool's shared part no longer waits for larger ones, until such reservations hold a quarter of it. That quarter was already allowed beside an oversize reservation, but only
+for holders that came first. With a heap of 1 GiB it covers results of about 1 MiB. It was not measured on real nodes.
+
+**What remains.** A larger read still waits for the large one that is running. All requests wait for the processors and the collector that it keeps busy.
 A fix needs values that are split like rows, which changes every format.
 
 **Cost.** Fewer large reads succeeded under this overload, as the table shows; the runs varied widely.
