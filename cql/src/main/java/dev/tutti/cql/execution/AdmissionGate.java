@@ -101,17 +101,17 @@ public final class AdmissionGate {
 
     /** The bound on the total leaves out the reads that wait for memory, or clients that do not read could exhaust it. */
     private boolean isBelowEqualShare(Session session) {
-        long runningCount = session.getInFlightCount()
+        int runningCount = session.getInFlightCount()
                 - session.getAdmissionQueue().requests.size();
         int connectionCount = shard.getBusyConnectionCount() + (session.getInFlightCount() == 0 ? 1 : 0);
-        return (runningCount + 1) * connectionCount <= limit.getCount()
+        return (runningCount + 1L) * connectionCount <= limit.getCount()
                 && getRunningCount() - shard.getWaitingCount() < limit.getMaxCount() + limit.getCount();
     }
 
     /** Answers Overloaded and returns false unless the queue of session has memory for a request of bodyBytes. */
     public boolean tryReserve(Session session, int streamId, int bodyBytes) {
         limit.recordWait();
-        long addedBytes = bodyBytes + REQUEST_OVERHEAD_BYTES;
+        long addedBytes = (long) bodyBytes + REQUEST_OVERHEAD_BYTES;
         long totalBytes = queuedBytes + addedBytes;
         long equalizedBytes = (session.getAdmissionQueue().byteCount + addedBytes) * (waitingSessions.size() + 1);
         long maxBytes = (equalizedBytes <= targetQueuedBytes ? 2 : 1) * targetQueuedBytes;
