@@ -47,3 +47,17 @@ If one shows no gain either, the controller should go.
 The baseline first learned from any period that followed one with little background work. By then the share had already
 risen, so it learned the harm as normal, and the share climbed to its maximum. The unit test caught it. It now learns only
 while the share is at the floor, or while this period and the last had almost no background work.
+
+## Two ways to a baseline that was too high
+
+With 2.4 GB of compaction debt on four CPUs, background threads took 1.55 CPUs while the read p99 was 6 ms. The floor was 0.6 CPUs, and the p99 without compaction 3.5 ms.
+Reading the code showed two causes, and `PacedSchedulerTest` reproduces each. Which of them acted in that run is not known.
+
+| Cause | Fix |
+|---|---|
+| A shard without background work learned its baseline while other shards compacted on the same processors | It learns only while the whole node's work is minimal, as the disk's baseline already did |
+| The baseline learns only at the floor. After a cold start or a stall it was so high that the share never returned there | A baseline above 3 ms expires after 10 s without a sample |
+
+The first try for the second cause bounded the baseline by the p99 of all requests. That failed the test: the baseline fell to the p99 under full background work, which then never looked slow.
+
+The expiry costs a node whose p99 is above 3 ms for other reasons a short visit to the floor every 10 s. In the test it keeps over 80% of the largest share.

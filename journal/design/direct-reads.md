@@ -23,8 +23,8 @@ A ring belongs to a shard and is registered with its sockets, so it moves betwee
 - Reads are aligned to 512 bytes until a device answers `EINVAL`, and then to 4,096.
 - A shard has at most 32 reads in the device. An adaptive limit was rejected: the loop sees a completion only at its next poll, so a busy loop looks like a slow disk.
 
-A read whose blocks were missing still searches the indexes again when they arrive. The first search pays the processor's cache misses, and the second is cheap,
-so keeping the positions across the load was not built.
+A read whose blocks were missing searches again when they arrive, but only the files whose filters admitted its partition. The first guess was that a second search
+of all files is cheap, because the first has paid the processor's cache misses. On a busy machine it was not: the filters took 4.1% of a node's CPU in first attempts, and 3.7% in second ones.
 
 ## The cache
 

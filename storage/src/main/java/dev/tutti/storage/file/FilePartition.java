@@ -85,6 +85,10 @@ public final class FilePartition implements RowChunks {
         }
     }
 
+    public LiveFile getSource() {
+        return source;
+    }
+
     /** Returns false if the partition has only regular rows in this file. */
     public boolean mightHaveHeader() {
         return mightHaveHeader;

@@ -60,6 +60,7 @@ final class PartitionReader {
     private boolean hasBegunSlices;
     private boolean hasSummarizedSources;
     private @Nullable DeletionSummary newSummary;
+    private @Nullable List<LiveFile> matchingFiles;
     private int mergedRowCount;
 
     /** @param plan null off the loop, where reads may block */
@@ -86,9 +87,11 @@ final class PartitionReader {
         hasBegunSlices = false;
         hasSummarizedSources = false;
         mergedRowCount = 0;
+        boolean hasSearchedAllFiles = false;
         try {
             memtablePartitions = memtables;
             openFiles(command.key(), files);
+            hasSearchedAllFiles = isComplete();
             memory.reset(filePartitions.size());
             hasTriedWholePartition = !skipsWholePartition;
             hasWholePartition = hasTriedWholePartition && loadWholePartition();
@@ -98,12 +101,30 @@ final class PartitionReader {
             ReadResult result = readSlices(command, summary);
             return isComplete() ? result : null;
         } finally {
+            matchingFiles = hasSearchedAllFiles && !isComplete() ? listOpenFiles() : null;
             memtablePartitions = List.of();
             filePartitions.clear();
             memory.reset(0);
             // An idle reader must not retain the memtables.
             rows.begin(false);
         }
+    }
+
+    private List<LiveFile> listOpenFiles() {
+        var files = new ArrayList<LiveFile>(filePartitions.size());
+        for (int index = 0; index < filePartitions.size(); index++) {
+            files.add(filePartitions.get(index).getSource());
+        }
+        return files;
+    }
+
+    /**
+     * Returns the files whose filters admitted the partition of the last read, whose plan was incomplete. Returns null if
+     * that read lacked an index.
+     */
+    @Nullable
+    List<LiveFile> getMatchingFiles() {
+        return matchingFiles;
     }
 
     /** Stores what the last read learned about its partition, which must not have changed since. */

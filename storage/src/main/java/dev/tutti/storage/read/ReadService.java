@@ -176,7 +176,11 @@ public final class ReadService {
         }
         if (result == null) {
             if (checkDiskCapacity(callback)) {
-                new WaitingRead(command, skipsWholePartition, summary, callback).start(reader.wasPassingDeletions());
+                // Each search of a filter misses the processor's cache, so later attempts skip the excluded files.
+                List<LiveFile> matchingFiles = cached == null ? reader.getMatchingFiles() : null;
+                List<LiveFile> files = matchingFiles == null ? view.files().select(key) : matchingFiles;
+                new WaitingRead(command, files, skipsWholePartition, summary, callback)
+                        .start(reader.wasPassingDeletions());
             }
             return;
         }
@@ -277,6 +281,7 @@ public final class ReadService {
 
         WaitingRead(
                 ReadCommand command,
+                List<LiveFile> files,
                 boolean skipsWholePartition,
                 @Nullable DeletionSummary summary,
                 ReadCallback callback) {
@@ -286,7 +291,7 @@ public final class ReadService {
             this.callback = callback;
             memtableVersion = getMemtableVersion();
             memtables = snapshotMemtables(view, command.key());
-            files = beginWaiting(view.files().select(command.key()));
+            this.files = beginWaiting(files);
             diskReadCount++;
         }
 
