@@ -115,8 +115,11 @@ Each row adds one change. Two nodes with two shards and one CPU each, 64-byte va
 | An iteration starts waiting requests for 0.5 ms | 136% | 34 | 557 |
 | The final code | 47%; 157%; 55%; 95% | 39 to 43 | 541 to 553 |
 | The same, with one shard and a JVM that knows of one CPU | 233%; 229% | 19 | 524; 533 |
+| The same after a minute of load, at a saturation rate of 100,000/s | 143% | 17 | 553 |
 
-These shares are rough. The nodes had no warm-up, and the compiler still took a third of the CPU at saturation, which understates the capacity. With two shards, the saturation rate of both builds
+In the last row the probe ran out of stream ids, and did not send a third of its requests.
+
+The other shares are rough. The nodes had no warm-up, and the compiler still took a third of the CPU at saturation, which understates the capacity. With two shards, the saturation rate of both builds
 was either about 17,000/s or about 35,000/s. In the runs with 47% and 55% it seems to have changed midway, since the nodes stayed slow afterwards. The cause was not found. Those nodes were pinned after their start, so two threads may have competed for one CPU.
 
 | Other cases | Before | After |
