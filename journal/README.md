@@ -10,32 +10,40 @@
 - [Keeping other threads off the loops' processors](design/affinity.md)
 - [Aggregates, groups and JSON at the coordinator](design/aggregates-and-json.md)
 - [Anti-entropy rounds and transfers](design/anti-entropy.md)
+- [Background work on the log's disk](design/background-disk-use.md)
 - [A fixed or a steered throttle](design/background-scheduler.md)
 - [Sorted runs of bounded files](design/bounded-files.md)
-- [Packed rows, compact indexes and zstd](design/file-format-3.md)
 - [Clients with wrong clocks](design/client-clocks.md)
+- [Serving requests while a step of the clocks is held](design/clock-steps.md)
 - [Clock faults that all nodes share](design/cluster-clock.md)
 - [Reads from data larger than memory](design/cold-reads.md)
 - [Compaction strategy](design/compaction.md)
 - [One compatibility floor](design/compatibility-floor.md)
+- [Counters](design/counters.md)
 - [From a CQL request to row lists and back](design/cql-execution.md)
 - [Replication options, roles and values that differed from Cassandra](design/cql-semantics.md)
 - [Importing CSV from cqlsh, DSBulk and spreadsheets](design/csv-dialects.md)
 - [Declaring a node dead](design/declaring-a-node-dead.md)
 - [Reads among deleted rows](design/deleted-rows.md)
+- [Direct reads through io_uring, and a block cache off the heap](design/direct-reads.md)
 - [Draining without client errors](design/draining.md)
 - [The event loop and the transport](design/event-loop.md)
 - [A cluster is founded only on request](design/explicit-founding.md)
+- [Packed rows, compact indexes and zstd](design/file-format-3.md)
 - [Filtering](design/filtering.md)
 - [Failure detection](design/gossip.md)
 - [The collector, the heap and the number of shards](design/heap.md)
 - [Catch-up by hints or by rounds](design/hints.md)
 - [Imports with original timestamps](design/imports.md)
+- [Keeping pair watermarks across versions and restarts](design/kept-pair-watermarks.md)
 - [One response shows each write whole, at any size](design/large-responses.md)
 - [A row need not fit in memory](design/large-rows.md)
 - [Large writes and bulk loads](design/large-writes.md)
 - [The launcher and local clusters](design/launcher.md)
+- [Lightweight transactions](design/lightweight-transactions.md)
+- [The paths of list elements](design/list-paths.md)
 - [The load generator and its checkers](design/load-generator.md)
+- [Logins by a whole fleet](design/login-storms.md)
 - [The memory budget](design/memory-budget.md)
 - [A merge's memory must not grow with its inputs](design/merge-memory.md)
 - [The metadata log](design/metadata-log.md)
@@ -43,11 +51,14 @@
 - [One log per node](design/node-log.md)
 - [Shedding load](design/overload.md)
 - [An override says what it risks](design/override-confirmations.md)
+- [Packet loss between nodes](design/packet-loss.md)
 - [Placement](design/placement.md)
 - [Prepared statements after a schema change](design/prepared-statement-ids.md)
+- [The second replica answers from memory](design/read-confirmation.md)
 - [Reads as plan, load and merge](design/read-plan.md)
 - [Reads of partitions that are being written](design/read-repair.md)
 - [Options rejected before the first line of code](design/rejected-options.md)
+- [Excluding an absent replica](design/replica-exclusion.md)
 - [The state of a replica](design/replica-state.md)
 - [The coordinator](design/request-path.md)
 - [Changing the shard count](design/resharding.md)
@@ -62,12 +73,14 @@
 - [Snapshots and restore](design/snapshots.md)
 - [An old image of a sole acceptor learns of the growth](design/sole-acceptor-growth.md)
 - [Statements planned by stale metadata](design/stale-metadata.md)
+- [A cause for every slow request](design/stalls.md)
 - [Standard names](design/standard-names.md)
 - [A statement's attempts, and one profile per driver](design/statement-attempts.md)
 - [Statements are ordered by the client's timestamp](design/statement-order.md)
 - [A status that says whether clients are served](design/status.md)
 - [The storage engine's memory structures](design/storage-engine.md)
 - [Monitoring that tells the truth](design/truthful-monitoring.md)
+- [Checking a TTL write's clock at the replicas](design/ttl-clock-check.md)
 - [Upgrades without a stop](design/upgrades.md)
 - [Frozen user-defined types](design/user-defined-types.md)
 - [Verifying copies under load](design/verify.md)
@@ -87,22 +100,29 @@
 - [Latency through a rack outage](measurements/outage-latency.md)
 - [Every statement kind beside Cassandra](measurements/statement-kinds.md)
 - [Seeds, scripts and CPU after the restructuring](measurements/sweep-after-restructuring.md)
+- [The tail on 8-core nodes, by cause](measurements/tail-latency.md)
 - [Traffic that Tutti was not tuned to](measurements/varied-workloads.md)
 
 ## reviews
 
 - [Test of the limits on clients' clocks and of statement attempts](reviews/client-clocks-test.md)
+- [A test of counters and lists](reviews/counters-test.md)
 - [Comparing CQL with Cassandra](reviews/cql-differential-test.md)
+- [Test of the exclusion of absent replicas](reviews/exclusion-test.md)
 - [Testing founding, the sole acceptor and the overrides](reviews/founding-test.md)
 - [The independent fault check](reviews/independent-check.md)
 - [What the tests on real processes found](reviews/integration-tests.md)
+- [Test of lightweight transactions and forwarding](reviews/lightweight-transactions-test.md)
 - [Testing the order of statements](reviews/ordering-test.md)
+- [Testing confirmed reads](reviews/read-confirmation-test.md)
 - [Test of reads as plan, load and merge](reviews/read-plan-test.md)
 - [Test of removals, replacements and the handover](reviews/removal-test.md)
 - [Test of large responses and quorum counting](reviews/responses-test.md)
 - [Independent review](reviews/review.md)
 - [The simulator and what it found](reviews/simulator-findings.md)
+- [Test of data file version 3 and of direct reads](reviews/storage-read-path-test.md)
 - [Tests that excused a fault](reviews/test-exceptions.md)
+- [Test of the clock check beside uncertain peers](reviews/uncertain-peers-test.md)
 - [Errors that earlier runs left unexplained](reviews/unexplained-errors.md)
 - [Using Tutti as a newcomer](reviews/user-review.md)
 
@@ -125,6 +145,7 @@
 - [A resumed node evaluates now() by its old time](bugs/clocks/resumed-node-uses-old-now.md)
 - [A resumed machine answered by its old time until a peer's first gossip](bugs/clocks/resumed-vm-before-first-message.md)
 - [A second pause hid the one during which a TRUNCATE had arrived](bugs/clocks/second-stall-hides-first.md)
+- [A SERIAL read missed a lease after a jump of both clocks](bugs/clocks/serial-read-after-clock-jump.md)
 - [After all clocks were slewed ahead and corrected, short grace periods refused writes for minutes](bugs/clocks/shared-drift-refuses-writes.md)
 - [A short pause with stopped clocks blamed a correct client](bugs/clocks/short-pause-blames-client.md)
 - [Slow round trips confirmed no clock](bugs/clocks/slow-round-trips-confirm-no-clock.md)
@@ -144,6 +165,7 @@
 - [A column change between two pages put values under the wrong names](bugs/cql/paging-wrong-columns.md)
 - [Reads of a small column failed while the row's large set was being replaced](bugs/cql/read-failure-large-set.md)
 - [A live row was missing from count(*), DISTINCT and narrow SELECTs](bugs/cql/row-missing-exact-clustering.md)
+- [Steady expiries starved a partition's conditional statements](bugs/cql/steady-expiry-starves-conditions.md)
 - [`requests.timeout` applied per attempt](bugs/cql/timeout-per-attempt.md)
 - [minTimeuuid and maxTimeuuid wrapped around](bugs/cql/timeuuid-bound-wraps.md)
 - [One large response showed part of a write](bugs/cql/torn-large-response.md)
@@ -178,6 +200,7 @@
 
 - [A copy of a node and its original formed two quorums](bugs/disk-proofs/copy-and-original-form-two-quorums.md)
 - [A copy of an acceptor voted beside its original](bugs/disk-proofs/copy-votes-beside-original.md)
+- [A rebuilt replica accepted a coordinator that lacked an exclusion](bugs/disk-proofs/exclusion-unenforced-after-rebuild.md)
 - [An image from during a fill completed an obsolete read quorum](bugs/disk-proofs/filling-image-answers-reads.md)
 - [An image from before a node's admission started as a ready, empty replica](bugs/disk-proofs/image-from-before-admission.md)
 - [A log that was missing before the first flush was not reported](bugs/disk-proofs/missing-log-unreported.md)
@@ -219,6 +242,7 @@
 
 ## bugs/limits
 
+- [The kernel killed a node whose block cache shrank too late](bugs/limits/block-cache-shrinks-too-late.md)
 - [The limits on a statement's cost refused statements that b18cc03 served](bugs/limits/cost-limits-refuse-valid-statements.md)
 - [Sorted files exhausted the descriptors](bugs/limits/descriptor-exhaustion.md)
 - [A schema change after a failed one skipped the survey of the heaps](bugs/limits/heap-survey-skipped-after-timeout.md)
@@ -242,6 +266,7 @@
 - [`decommission` waited forever after an early cancellation](bugs/membership/decommission-cancelled-early.md)
 - [`decommission` succeeded while the node still held its ranges](bugs/membership/decommission-new-address.md)
 - [`decommission --host A B` removed A too](bugs/membership/decommission-removes-host.md)
+- [A delayed TRUNCATE deleted the later writes of a decommissioned node](bugs/membership/decommissioned-coordinator-truncate.md)
 - [A node whose start kept failing ended QUORUM on the other two](bugs/membership/failing-start-ends-quorum.md)
 - [A starting node replicated with another cluster](bugs/membership/foreign-cluster-rounds-at-start.md)
 - [A node did not start if another user owned `cluster/`](bugs/membership/foreign-metadata-directory.md)
@@ -273,6 +298,7 @@
 
 ## bugs/replication
 
+- [Recent differences starved a range's backlog](bugs/replication/backlog-starved-by-recent-pulls.md)
 - [Damage after a cancelled move left half of a write](bugs/replication/cancelled-source-tears-write.md)
 - [A catch-up over many deleted rows never ended](bugs/replication/catch-up-over-deleted-rows.md)
 - [Deleted rows of a cached wide partition returned after a purge](bugs/replication/deleted-rows-return.md)
