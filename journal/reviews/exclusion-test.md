@@ -41,6 +41,6 @@ After the power loss, a range whose two running replicas included the old image 
 ## Open leads
 
 - A fenced acceptor confirms an exclusion if it shares *any* range with the asking node. Block damage can hit only another range, so both may have lost data within the fault model. A wrong
-  confirmation also needs a node that acknowledges writes without learning of the inclusion. This was not reproduced.
+  confirmation also needs a node that acknowledges writes without learning of the inclusion. The simulator later [reproduced it](../bugs/disk-proofs/exclusion-confirmed-by-old-acceptor.md).
 - `tutti status` calls a rebuild "stalled" while it only waits for an excluded peer.
 - Frozen clocks, block damage and late read repairs were read and left to the simulator's scenarios. No real process was given those faults during an exclusion.

@@ -432,7 +432,7 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
     }
 
     @Override
-    public CompletableFuture<Boolean> confirmExclusions(long epoch) {
+    public CompletableFuture<EpochConfirmation> confirmExclusions(long epoch) {
         return Futures.callOn(context.loop(), () -> acceptor.confirmExclusions(epoch));
     }
 

@@ -39,11 +39,8 @@ public interface ClusterService extends MetadataView {
 
     SchemaChangeService getSchemaChanges();
 
-    /**
-     * Like {@link #confirmLatestEpoch}, for a replica that will rely on the epoch's exclusions. It holds even if
-     * acceptors that share no range with this node have old disks too.
-     */
-    CompletableFuture<Boolean> confirmExclusions(long epoch);
+    /** Like {@link #confirmLatestEpoch}, for a replica that will rely on the epoch's exclusions. */
+    CompletableFuture<EpochConfirmation> confirmExclusions(long epoch);
 
     /** Asks a member for the random id of its current start. Fails with {@link dev.tutti.core.runtime.RpcException}. */
     CompletableFuture<Long> fetchBootId(int nodeId);

@@ -2,6 +2,7 @@ package dev.tutti.cql;
 
 import dev.tutti.cluster.ClusterService;
 import dev.tutti.cluster.ClusterSettings;
+import dev.tutti.cluster.EpochConfirmation;
 import dev.tutti.cluster.Liveness;
 import dev.tutti.cluster.MembershipStatus;
 import dev.tutti.cluster.NodeStatus;
@@ -174,8 +175,8 @@ final class InMemoryCluster implements ClusterService, Liveness, SchemaChangeSer
     }
 
     @Override
-    public CompletableFuture<Boolean> confirmExclusions(long epoch) {
-        return confirmLatestEpoch(epoch);
+    public CompletableFuture<EpochConfirmation> confirmExclusions(long epoch) {
+        return confirmLatestEpoch(epoch).thenApply(isLatest -> _ -> isLatest);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.tutti.cluster.paxos;
 
+import dev.tutti.cluster.EpochConfirmation;
 import dev.tutti.cluster.MetadataTrust;
 import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.log.EpochFetcher;
@@ -16,7 +17,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -137,54 +137,44 @@ public final class Acceptor {
 
     /** See {@link dev.tutti.cluster.ClusterService#confirmLatestEpoch}. */
     public CompletableFuture<Boolean> confirmLatestEpoch(long epoch) {
-        return confirmLatestEpoch(epoch, (_, responses) -> responses);
+        return confirmExclusions(epoch).thenApply(confirmation -> confirmation.isConfirmed(_ -> true));
     }
 
     /** See {@link dev.tutti.cluster.ClusterService#confirmExclusions}. */
-    public CompletableFuture<Boolean> confirmExclusions(long epoch) {
-        return confirmLatestEpoch(epoch, this::selectReliableResponses);
+    public CompletableFuture<EpochConfirmation> confirmExclusions(long epoch) {
+        ClusterMetadata base = context.getMetadata();
+        if (base.getEpoch() != epoch || guard.mayLackLaterEpoch()) {
+            return CompletableFuture.completedFuture(_ -> false);
+        }
+        return PaxosProtocol.inquireAcceptors(context, base).thenApply(responses -> {
+            EpochConfirmation confirmation = createConfirmation(base, responses);
+            if (confirmation.isConfirmed(_ -> true)) {
+                guard.recordConfirmation();
+            }
+            return confirmation;
+        });
     }
 
-    /**
-     * A fenced acceptor may have an old disk that lacks a vote. That cannot mislead this node if both share a range,
-     * because only one of them has then lost data.
-     */
-    private List<VoteResponse> selectReliableResponses(ClusterMetadata base, List<VoteResponse> responses) {
+    /** Any response can refute the epoch of base, including one that does not count as a confirmation. */
+    private EpochConfirmation createConfirmation(ClusterMetadata base, List<VoteResponse> responses) {
+        // A full disk keeps an entry pending indefinitely. Without a majority of saved copies it is not decided.
+        boolean hasPendingEntry =
+                responses.stream().anyMatch(response -> response.vote().entry() != null);
+        if (!hasNoLaterHead(base, responses) || (hasPendingEntry && guard.isSoleAcceptor(base))) {
+            return _ -> false;
+        }
         int localId = context.localNodeId();
         boolean haveAllResponded = base.getAcceptorIds().stream()
                 .allMatch(id -> id == localId || responses.stream().anyMatch(response -> response.acceptorId() == id));
-        return responses.stream()
-                .filter(response -> haveAllResponded
-                        || !response.isFenced()
-                        || base.countRanges(replicas ->
-                                        replicas.isCurrent(localId) && replicas.isCurrent(response.acceptorId()))
-                                > 0)
-                .toList();
-    }
-
-    /** @param responseSelector returns the responses that count as confirmations; any response can refute the epoch */
-    private CompletableFuture<Boolean> confirmLatestEpoch(
-            long epoch, BiFunction<ClusterMetadata, List<VoteResponse>, List<VoteResponse>> responseSelector) {
-        ClusterMetadata base = context.getMetadata();
-        if (base.getEpoch() != epoch || guard.mayLackLaterEpoch()) {
-            return CompletableFuture.completedFuture(false);
-        }
-        return PaxosProtocol.inquireAcceptors(context, base).thenApply(responses -> {
-            // A full disk keeps an entry pending indefinitely. Without a majority of saved copies it is not decided.
-            boolean hasPendingEntry =
-                    responses.stream().anyMatch(response -> response.vote().entry() != null);
-            List<Integer> confirmingIds = responseSelector.apply(base, responses).stream()
+        return hasIntactDisk -> {
+            List<Integer> confirmingIds = responses.stream()
+                    .filter(response ->
+                            haveAllResponded || !response.isFenced() || hasIntactDisk.test(response.acceptorId()))
                     .filter(response -> !hasPendingEntry || (response.lacksSavedEntry() && !response.isFenced()))
                     .map(VoteResponse::acceptorId)
                     .toList();
-            boolean isLatest = hasNoLaterHead(base, responses)
-                    && !(hasPendingEntry && guard.isSoleAcceptor(base))
-                    && intersectsEveryMajority(base, id -> id != context.localNodeId(), confirmingIds);
-            if (isLatest) {
-                guard.recordConfirmation();
-            }
-            return isLatest;
-        });
+            return intersectsEveryMajority(base, id -> id != localId, confirmingIds);
+        };
     }
 
     /**

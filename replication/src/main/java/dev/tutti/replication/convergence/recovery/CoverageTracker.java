@@ -23,6 +23,7 @@ public final class CoverageTracker {
     private static final int COVERING_FLAGS = SourceFlags.READABLE;
 
     private final ConvergenceContext context;
+    private final ReplicaTable table;
     private final ExclusionState exclusions;
     private final ReplicaEligibility eligibility;
     private final int nodeId;
@@ -31,6 +32,7 @@ public final class CoverageTracker {
 
     public CoverageTracker(ConvergenceContext context, ReplicaTable table, ReplicaEligibility eligibility) {
         this.context = context;
+        this.table = table;
         this.eligibility = eligibility;
         exclusions = table.getExclusions();
         nodeId = context.cluster().getLocalNodeId();
@@ -101,14 +103,27 @@ public final class CoverageTracker {
         var confirmation = context.cluster()
                 .confirmExclusions(epoch)
                 .thenAcceptAsync(
-                        isLatest -> {
+                        responses -> {
                             isConfirming = false;
                             needsConfirmation = false;
-                            if (isLatest) {
-                                exclusions.recordConfirmation(epoch, startNanos);
+                            for (Phase phase : Phase.values()) {
+                                if (responses.isConfirmed(peerId -> sharesUnreadyRange(peerId, phase))) {
+                                    exclusions.recordConfirmation(phase, epoch, startNanos);
+                                }
                             }
                         },
                         context.loop());
         context.loop().requireSuccess(confirmation);
+    }
+
+    /**
+     * Only one replica of a range loses data at a time. So if the unready replicas in phase have lost data, a peer that shares
+     * one of their ranges has an intact disk. Other ranges prove nothing: damage that started a rebuild may have spared them.
+     */
+    private boolean sharesUnreadyRange(int peerId, Phase phase) {
+        return table.getReplicas().stream()
+                .filter(replica -> replica.getPhase() == phase && !replica.isReady())
+                .map(RangeReplica::getReplicaSet)
+                .anyMatch(replicas -> replicas.isCurrent(nodeId) && replicas.isCurrent(peerId));
     }
 }

@@ -1,12 +1,16 @@
 package dev.tutti.replication.convergence.state;
 
 import dev.tutti.cluster.metadata.ReplicaSet;
+import dev.tutti.replication.convergence.state.ReplicaState.Phase;
+import java.util.EnumMap;
+import java.util.Map;
 
 /** Which exclusions a shard enforces, and which the acceptors have confirmed to it. Confined to the shard's event loop. */
 public final class ExclusionState {
+    private record Confirmation(long epoch, long startNanos) {}
+
+    private final Map<Phase, Confirmation> confirmations = new EnumMap<>(Phase.class);
     private long enforcedEpoch;
-    private long confirmedEpoch;
-    private long confirmationStartNanos;
 
     ExclusionState(long startEpoch) {
         enforcedEpoch = startEpoch;
@@ -29,10 +33,9 @@ public final class ExclusionState {
         return coordinatorEpoch < Math.min(replicas.exclusionEpoch(), enforcedEpoch);
     }
 
-    /** Records that epoch was the latest at some time after startNanos. */
-    public void recordConfirmation(long epoch, long startNanos) {
-        confirmedEpoch = epoch;
-        confirmationStartNanos = startNanos;
+    /** Records, for the replicas in phase, that epoch was the latest at some time after startNanos. */
+    public void recordConfirmation(Phase phase, long epoch, long startNanos) {
+        confirmations.put(phase, new Confirmation(epoch, startNanos));
     }
 
     /**
@@ -40,7 +43,9 @@ public final class ExclusionState {
      * that relied on such a write has then counted an excluded member since the exclusion.
      */
     public boolean isConfirmed(RangeReplica replica) {
-        return confirmedEpoch >= replica.getReplicaSet().exclusionEpoch()
-                && confirmationStartNanos - replica.getSuspicionNanos() > 0;
+        Confirmation confirmation = confirmations.get(replica.getPhase());
+        return confirmation != null
+                && confirmation.epoch() >= replica.getReplicaSet().exclusionEpoch()
+                && confirmation.startNanos() - replica.getSuspicionNanos() > 0;
     }
 }
