@@ -200,6 +200,7 @@
 
 - [A copy of a node and its original formed two quorums](bugs/disk-proofs/copy-and-original-form-two-quorums.md)
 - [A copy of an acceptor voted beside its original](bugs/disk-proofs/copy-votes-beside-original.md)
+- [An acceptor with an old disk confirmed an exclusion to a damaged replica](bugs/disk-proofs/exclusion-confirmed-by-old-acceptor.md)
 - [A rebuilt replica accepted a coordinator that lacked an exclusion](bugs/disk-proofs/exclusion-unenforced-after-rebuild.md)
 - [An image from during a fill completed an obsolete read quorum](bugs/disk-proofs/filling-image-answers-reads.md)
 - [An image from before a node's admission started as a ready, empty replica](bugs/disk-proofs/image-from-before-admission.md)
