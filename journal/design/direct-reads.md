@@ -60,9 +60,9 @@ memory for blocks. Keys were uniform. The build was d627d7a4, and each line is *
 
 Delaying submissions to fill batches saved no CPU and raised the latency. It is in 1302538f, and the commit that adds this page removes it.
 
-The goal of 60 µs is missed. At saturation the shared disk did about 95,000 reads/s, which is its limit. The disk reads per read rise with the load. The likely cause is a table for read confirmations that was too small; ad4817d1 enlarges it, and these runs were not repeated.
+The goal of 60 µs is missed. At saturation the shared disk did about 95,000 reads/s, which is its limit. The disk reads per read rise with the load. The likely cause is a table for read confirmations that was too small; ad4817d1 enlarges it, and [a later run](../measurements/ten-times-memory.md) needed 1.11.
 One node with one copy spent 49 µs per operation at 27,000 operations/s, in batches of 14. Submission was 9% of that, the filters 6%, and decompression 5%.
 
 At 55,000 operations/s the headline failed in every window: the read p99 was 90 ms while healthy, 32 ms with a node down and 19 ms afterwards, and 6,840 reads were refused during the catch-up.
 That rate is 80% of saturation. Most of the worst seconds were attributed to the collector and to preemption, and one to a stall of 109 ms in the ring's task. The limit left under 200 MiB for
-the page cache, so reclaim is a suspect.
+the page cache, so reclaim was a suspect. A later trace found none in the shards' threads.
