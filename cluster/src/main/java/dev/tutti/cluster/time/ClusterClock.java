@@ -113,8 +113,12 @@ public final class ClusterClock {
         return monitor.getReportedWallMicros(acceptsUncertainty);
     }
 
-    /** The estimate follows the fastest node, so a near wall time caps it. */
-    private long getLocalMicros() {
+    /**
+     * Returns the time without the cap at what peers have confirmed. Judge a deadline by it, since {@link #getMicros} leaves
+     * out most of a pause until a peer has reported its time. Derive no HLC time from it.
+     */
+    public long getLocalMicros() {
+        // The estimate follows the fastest node, so a near wall time caps it.
         long estimateMicros = getLocalEstimateMicros();
         long wallMicros = clock.getWallMicros();
         return estimateMicros - wallMicros <= maxOffsetMicros ? Math.min(estimateMicros, wallMicros) : estimateMicros;

@@ -65,7 +65,8 @@ final class RoundEvaluation {
         statement.response = null;
         statement.appliedRows = null;
         // The promises precede the deadline, so a read that starts after it finds the ballot open.
-        statement.refusal = queue.checkStatement(statement, clusterMicros);
+        statement.refusal = queue.checkStatement(
+                statement, transactions.timeService().getClusterClock().getLocalMicros());
         if (statement.refusal != null || statement.read == null) {
             statement.response = Bytes.EMPTY;
             return true;

@@ -12,6 +12,7 @@ import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RowKeys;
 import dev.tutti.core.data.RowListWriter;
+import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.cql.types.Values;
 import dev.tutti.replication.DataNode;
@@ -76,6 +77,28 @@ class ForwardedStatementTest {
 
         paxos.deliver(isOfKind(Kind.FORWARD));
 
+        assertThat(paxos.read(third)).isEmpty();
+    }
+
+    /** Until a peer reports its time, the cluster clock of a resumed node leaves out most of the pause. */
+    @Test
+    void executesNoStatementWhoseDeadlinePassedDuringAPauseOfTheReplica() {
+        paxos.hold(isOfKind(Kind.FORWARD));
+        var append = paxos.start(second, APPEND);
+        paxos.holdNothing();
+        paxos.simulation.runFor(PaxosScenario.TIMEOUT.minusSeconds(2));
+        paxos.drop(isTo(first));
+        first.getProcess().pause();
+        // By the replica's clock the deadline passes just before the pause ends. Later, a closed timestamp would reveal
+        // that.
+        paxos.simulation.runFor(Duration.ofMillis(2_650));
+
+        paxos.drop(isTo(first).and(message -> message.target().shard() == Endpoint.CONTROL_SHARD));
+        paxos.deliver(isOfKind(Kind.FORWARD));
+        first.getProcess().resume();
+
+        assertThat(paxos.simulation.await(append).error()).isEqualTo(ErrorCode.OVERLOADED);
+        paxos.drop(_ -> false);
         assertThat(paxos.read(third)).isEmpty();
     }
 

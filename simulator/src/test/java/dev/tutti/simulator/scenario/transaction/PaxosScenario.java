@@ -58,6 +58,7 @@ final class PaxosScenario {
     private final FrontEnds frontEnds;
     private final List<Message> heldMessages = new ArrayList<>();
     private Predicate<Message> holdFilter = _ -> false;
+    private Predicate<Message> dropFilter = _ -> false;
     private boolean isRepairPaused = true;
 
     /** @param allowsForwarding if false, each node proposes the statements that it receives */
@@ -94,7 +95,8 @@ final class PaxosScenario {
                         + graceSeconds);
         simulation.getNetwork().setDropFilter(message -> {
             String method = message.getRpcMethod();
-            return (!allowsForwarding && method.equals("forward.open"))
+            return dropFilter.test(message)
+                    || (!allowsForwarding && method.equals("forward.open"))
                     || (isRepairPaused && method.startsWith("round"))
                     || (classify(message) != Kind.OTHER && holdFilter.test(message) && heldMessages.add(message));
         });
@@ -137,6 +139,11 @@ final class PaxosScenario {
     /** Replaces the filter of the votes, commits, reads and forwarded statements that are held back. */
     void hold(Predicate<Message> filter) {
         holdFilter = filter;
+    }
+
+    /** Replaces the filter of the messages, of any kind, that are lost. */
+    void drop(Predicate<Message> filter) {
+        dropFilter = filter;
     }
 
     void holdNothing() {
