@@ -146,6 +146,17 @@ class AdmissionTest {
         assertThat(slowClient.receiveAll()).hasSize(1_024).hasOnlyElementsOfType(Void.class);
     }
 
+    @Test
+    void countsTheWaitTowardTheDeadlineOfAConditionalWrite() {
+        sendWrites(client, 20 * LIMIT);
+
+        client.send(client.encode(20 * LIMIT, new Query("INSERT INTO t (k) VALUES (2) IF NOT EXISTS")));
+
+        assertThat(client.receiveAll()).hasSize(20 * LIMIT + 1);
+        assertThat(node.data.getLastForwardedAge())
+                .isBetween(WRITE_DELAY.multipliedBy(19), WRITE_DELAY.multipliedBy(21));
+    }
+
     private static void sendWrites(TestClient sender, int count) {
         var frames = new ByteWriter();
         for (int streamId = 0; streamId < count; streamId++) {

@@ -65,6 +65,7 @@ final class InMemoryDataService implements DataService {
     private Function<PartitionKey, Optional<RequestFailure>> failures = _ -> Optional.empty();
     private Runnable readListener = () -> {};
     private long fixedDelayNanos;
+    private Duration lastForwardedAge = Duration.ZERO;
     private final Map<ReplicaBinding, Integer> replicasByBinding = new HashMap<>();
 
     /** Identifies the replica whose rows are in partitions. */
@@ -251,8 +252,13 @@ final class InMemoryDataService implements DataService {
         return row;
     }
 
+    Duration getLastForwardedAge() {
+        return lastForwardedAge;
+    }
+
     @Override
-    public void forward(ForwardedStatement statement, RequestCallback<byte[]> callback) {
+    public void forward(ForwardedStatement statement, long ageNanos, RequestCallback<byte[]> callback) {
+        lastForwardedAge = Duration.ofNanos(ageNanos);
         var body = new ByteReader(statement.body());
         if (statement.kind() == ForwardedStatement.Kind.SERIAL_READ) {
             respond(statement.key(), callback, () -> {

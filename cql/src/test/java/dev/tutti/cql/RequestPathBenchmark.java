@@ -147,7 +147,7 @@ final class RequestPathBenchmark implements DataService, ClientChannel {
     }
 
     @Override
-    public void forward(ForwardedStatement statement, RequestCallback<byte[]> callback) {
+    public void forward(ForwardedStatement statement, long ageNanos, RequestCallback<byte[]> callback) {
         throw new UnsupportedOperationException();
     }
 

@@ -168,18 +168,18 @@ public final class CqlShard {
             RequestKind kind,
             @Nullable ErrorCode error,
             long arrivalNanos,
-            long waitNanos,
+            long startNanos,
             String description,
             long token) {
         long nowNanos = loop.getClock().getMonotonicNanos();
         if (error == null && kind != RequestKind.OTHER) {
-            concurrencyLimit.recordSuccess(nowNanos - arrivalNanos, nowNanos);
+            concurrencyLimit.recordSuccess(nowNanos - startNanos, nowNanos);
         } else if (error == ErrorCode.OVERLOADED || error == ErrorCode.WRITE_FAILURE) {
             // A write that replicas refuse gets WriteFailure, since another may have applied it.
             concurrencyLimit.recordRefusal(nowNanos);
         }
         admissionGate.scheduleStart();
-        observer.recordRequest(index, kind, error, waitNanos + nowNanos - arrivalNanos, description, token);
+        observer.recordRequest(index, kind, error, nowNanos - arrivalNanos, description, token);
     }
 
     public void recordBackdatedWrite() {

@@ -65,7 +65,7 @@ public final class ResultMemory {
 
     /** Reserves what the statement is expected to need, and returns null, or else a future for that. */
     @Nullable
-    CompletableFuture<Void> start(boolean readsReplicas, long arrivalNanos) {
+    CompletableFuture<Void> start(boolean readsReplicas, long startNanos) {
         long minBaseBytes = baseBytes;
         long byteCount = estimateReservation(minBaseBytes, readsReplicas);
         ResultQueue queue = attempt.getSession().getResultQueue(byteCount);
@@ -76,9 +76,9 @@ public final class ResultMemory {
         if (readsReplicas && !isRestart && queue.isShort() && estimate.tryStartProbe()) {
             isProbe = true;
             baseBytes = minBaseBytes;
-            return start(true, arrivalNanos);
+            return start(true, startNanos);
         }
-        return queue.add(reservation, () -> estimateReservation(minBaseBytes, readsReplicas), arrivalNanos, isRestart);
+        return queue.add(reservation, () -> estimateReservation(minBaseBytes, readsReplicas), startNanos, isRestart);
     }
 
     /** Sets baseBytes from the plan's current estimate, and returns the reservation for it. */

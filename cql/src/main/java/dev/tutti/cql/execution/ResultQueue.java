@@ -71,7 +71,7 @@ final class ResultQueue {
      *
      * @param isRestart whether the statement has had its turn, and so goes first
      */
-    CompletableFuture<Void> add(Reservation reservation, LongSupplier size, long arrivalNanos, boolean isRestart) {
+    CompletableFuture<Void> add(Reservation reservation, LongSupplier size, long startNanos, boolean isRestart) {
         if (responses.isClosed()) {
             throw Session.createClosedError();
         }
@@ -79,7 +79,7 @@ final class ResultQueue {
             throw new CqlException(ErrorCode.OVERLOADED, shard.getWaitingCount() + " reads are waiting for memory");
         }
         var entry = new Entry(
-                reservation, size, arrivalNanos + TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS), new CompletableFuture<>());
+                reservation, size, startNanos + TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS), new CompletableFuture<>());
         addWaitingCount(1);
         if (isRestart) {
             entries.addFirst(entry);

@@ -155,7 +155,7 @@ public final class StatementAttempt {
             return;
         }
         resultMemory = context.getMemory().createResultMemory(this, plan);
-        CompletableFuture<Void> wait = resultMemory.start(readsReplicas, context.getArrivalNanos());
+        CompletableFuture<Void> wait = resultMemory.start(readsReplicas, context.getStartNanos());
         if (wait == null) {
             reader.accept(this);
             return;

@@ -27,7 +27,7 @@ public final class StatementContext {
     private final Session session;
     private final int streamId;
     private final long arrivalNanos;
-    private final long waitNanos;
+    private final long startNanos;
     private final StatementMemory memory;
     private QueryOptions options = QueryOptions.DEFAULT;
     private RequestKind kind = RequestKind.OTHER;
@@ -39,12 +39,12 @@ public final class StatementContext {
     private boolean hasPassedClockCheck;
     private WriteGate.@Nullable Delayed lastDelay;
 
-    /** @param waitNanos the time at the {@link AdmissionGate}. It precedes the arrival, and counts only in the reported latency */
+    /** @param waitNanos the time that the request has spent at the {@link AdmissionGate} */
     public StatementContext(Session session, int streamId, long waitNanos) {
-        this.waitNanos = waitNanos;
         this.session = session;
         this.streamId = streamId;
-        arrivalNanos = session.getShard().getLoop().getClock().getMonotonicNanos();
+        startNanos = session.getShard().getLoop().getClock().getMonotonicNanos();
+        arrivalNanos = startNanos - waitNanos;
         memory = new StatementMemory(session);
         session.addInFlightCount(1);
     }
@@ -86,8 +86,14 @@ public final class StatementContext {
         return session;
     }
 
+    /** Returns when the request was read from its socket. */
     public long getArrivalNanos() {
         return arrivalNanos;
+    }
+
+    /** Returns when the request left the {@link AdmissionGate}. */
+    long getStartNanos() {
+        return startNanos;
     }
 
     int incrementOutdatedPlanCount() {
@@ -129,7 +135,7 @@ public final class StatementContext {
         session.getResponses().endFrame();
         session.addInFlightCount(-1);
         memory.release(false);
-        session.getShard().recordRequest(kind, error, arrivalNanos, waitNanos, description, token);
+        session.getShard().recordRequest(kind, error, arrivalNanos, startNanos, description, token);
     }
 
     /** Passes a write through the shard's gate, which orders it by clientTimestampMicros. */

@@ -16,7 +16,7 @@ public final class StatementRunner {
 
     /** Runs planner with a first attempt, and with a new one after each retry, until an attempt responds. */
     public static void run(StatementContext context, Planner planner) {
-        start(new StatementAttempt(context, planner), context.getArrivalNanos());
+        start(new StatementAttempt(context, planner), context.getStartNanos());
     }
 
     private static void start(StatementAttempt attempt, long nowNanos) {

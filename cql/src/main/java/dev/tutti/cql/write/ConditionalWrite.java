@@ -186,7 +186,10 @@ final class ConditionalWrite implements RequestCallback<byte[]> {
                 attempt.getPlannedMetadata().getEpoch(),
                 body.toByteArray());
         attempt.getShard().recycleBuffer(body);
-        attempt.getShard().getDataService().forward(statement, this);
+        // A client that has given up relies on a deadline that counts from the arrival.
+        long ageNanos = attempt.getShard().getLoop().getClock().getMonotonicNanos()
+                - attempt.getContext().getArrivalNanos();
+        attempt.getShard().getDataService().forward(statement, ageNanos, this);
     }
 
     @Override

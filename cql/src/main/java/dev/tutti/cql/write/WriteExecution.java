@@ -216,7 +216,7 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
     private void forwardCounterUpdate(Mutation mutation) {
         ForwardedStatement statement = new CounterUpdate(consistency, mutation.rows())
                 .toStatement(mutation.key(), attempt.getPlannedMetadata().getEpoch());
-        attempt.getShard().getDataService().forward(statement, new RequestCallback<>() {
+        attempt.getShard().getDataService().forward(statement, 0, new RequestCallback<>() {
             @Override
             public void onSuccess(byte[] result) {
                 WriteExecution.this.onSuccess(WriteAcknowledgement.DURABLE);

@@ -60,6 +60,8 @@ public interface DataService {
     /**
      * Has one live replica of the statement's partition execute it, at most once, and succeeds with that replica's
      * response. Unless a failure {@link RequestFailure#isOutcomeUnknown}, the statement has no effect.
+     *
+     * @param ageNanos the time that the statement has already waited, by which its deadline is earlier
      */
-    void forward(ForwardedStatement statement, RequestCallback<byte[]> callback);
+    void forward(ForwardedStatement statement, long ageNanos, RequestCallback<byte[]> callback);
 }

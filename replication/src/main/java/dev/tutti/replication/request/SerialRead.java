@@ -20,6 +20,7 @@ public final class SerialRead implements RequestCallback<byte[]> {
         service.forward(
                 new ForwardedStatement(
                         ForwardedStatement.Kind.SERIAL_READ, command.key(), plannedEpoch, body.takeBytes()),
+                0,
                 new SerialRead(callback));
     }
 

@@ -97,8 +97,8 @@ final class PartitionSampler implements DataService {
     }
 
     @Override
-    public void forward(ForwardedStatement statement, RequestCallback<byte[]> callback) {
+    public void forward(ForwardedStatement statement, long ageNanos, RequestCallback<byte[]> callback) {
         recordAccess(statement.key());
-        delegate.forward(statement, callback);
+        delegate.forward(statement, ageNanos, callback);
     }
 }

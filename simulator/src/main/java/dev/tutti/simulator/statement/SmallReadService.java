@@ -63,7 +63,7 @@ public record SmallReadService(DataService delegate, Executor readExecutor) impl
     }
 
     @Override
-    public void forward(ForwardedStatement statement, RequestCallback<byte[]> callback) {
-        delegate.forward(statement, callback);
+    public void forward(ForwardedStatement statement, long ageNanos, RequestCallback<byte[]> callback) {
+        delegate.forward(statement, ageNanos, callback);
     }
 }

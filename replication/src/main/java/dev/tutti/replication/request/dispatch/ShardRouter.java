@@ -141,14 +141,15 @@ public final class ShardRouter implements DataService {
     }
 
     @Override
-    public void forward(ForwardedStatement statement, RequestCallback<byte[]> callback) {
+    public void forward(ForwardedStatement statement, long ageNanos, RequestCallback<byte[]> callback) {
         int shard = getShard(statement.key());
         Link link = links[shard];
         if (shard == homeShard) {
-            link.coordinator.forwarder().forward(statement, callback);
+            link.coordinator.forwarder().forward(statement, ageNanos, callback);
         } else {
-            link.outbound.execute(() ->
-                    link.coordinator.forwarder().forward(statement, new ReturningCallback<>(link.inbound, callback)));
+            link.outbound.execute(() -> link.coordinator
+                    .forwarder()
+                    .forward(statement, ageNanos, new ReturningCallback<>(link.inbound, callback)));
         }
     }
 

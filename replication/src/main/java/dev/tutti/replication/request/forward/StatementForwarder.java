@@ -86,7 +86,7 @@ public final class StatementForwarder {
     }
 
     /** See {@link dev.tutti.replication.request.DataService#forward}. */
-    public void forward(ForwardedStatement statement, RequestCallback<byte[]> callback) {
+    public void forward(ForwardedStatement statement, long ageNanos, RequestCallback<byte[]> callback) {
         long nowMicros = shard.cluster().getTimeService().getClusterClock().getMicros();
         if (!shard.metadata().refresh().isEnabled(ClusterFeature.LIGHTWEIGHT_TRANSACTIONS)) {
             callback.onFailure(
@@ -99,7 +99,8 @@ public final class StatementForwarder {
                     "the coordinator has reached its limit of " + requests.size() + " forwarded statements in flight"));
         } else {
             scheduleSweep();
-            new Request(statement, nowMicros + deadlineDelayMicros, callback).dispatch();
+            long deadlineMicros = nowMicros - TimeUnit.NANOSECONDS.toMicros(ageNanos) + deadlineDelayMicros;
+            new Request(statement, deadlineMicros, callback).dispatch();
         }
     }
 

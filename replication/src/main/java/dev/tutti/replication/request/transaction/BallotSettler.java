@@ -87,7 +87,7 @@ final class BallotSettler {
         inFlightCount++;
         var statement =
                 new ForwardedStatement(ForwardedStatement.Kind.SERIAL_READ, key, metadata.getEpoch(), Bytes.EMPTY);
-        forwarder.forward(statement, new RequestCallback<>() {
+        forwarder.forward(statement, 0, new RequestCallback<>() {
             @Override
             public void onSuccess(byte[] response) {
                 acceptor.closeBallots(key, ballot);

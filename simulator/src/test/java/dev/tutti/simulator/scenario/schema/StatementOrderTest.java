@@ -1,5 +1,6 @@
 package dev.tutti.simulator.scenario.schema;
 
+import static dev.tutti.replication.request.ConsistencyLevel.ALL;
 import static dev.tutti.replication.request.ConsistencyLevel.QUORUM;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,8 +11,10 @@ import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.simulator.Layouts;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.scenario.Scenario;
+import dev.tutti.simulator.statement.CqlClient;
 import dev.tutti.simulator.statement.CqlResponse;
 import dev.tutti.simulator.statement.FrontEnds;
+import dev.tutti.testkit.simulation.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -257,6 +260,36 @@ class StatementOrderTest {
                             .values())
                     .containsExactly(1);
         }
+    }
+
+    /** Slow reads lower the concurrency limit, and then keep the TRUNCATE at the admission gate. */
+    @Test
+    void ordersTruncateWithoutTimestampByItsArrivalAtTheGate() {
+        startCluster();
+        CqlClient client = frontEnds.connect(scenario.getNode(0), 0, FrontEnds.ADMINISTRATOR);
+        SimulatedProcess slowProcess = scenario.getNode(2).getProcess();
+        for (int period = 0; period < 20; period++) {
+            slowProcess.pause();
+            CompletableFuture<CqlResponse> read = client.execute(ALL, SELECT + " WHERE key = 2");
+            scenario.simulation.runFor(Duration.ofMillis(250));
+            slowProcess.resume();
+            assertThat(scenario.simulation.await(read).message()).isEmpty();
+        }
+        slowProcess.pause();
+        for (int index = 0; index < 900; index++) {
+            var _ = client.execute(ALL, SELECT + " WHERE key = 2");
+        }
+        CompletableFuture<CqlResponse> truncate = client.execute(QUORUM, TRUNCATE);
+        scenario.simulation.runFor(Duration.ofMillis(2_100));
+
+        assertThat(scenario.simulation
+                        .await(submit(1, INSERT, scenario.getTimestamp()))
+                        .message())
+                .isEmpty();
+        slowProcess.resume();
+
+        assertThat(scenario.simulation.await(truncate).error()).isEqualTo(ErrorCode.INVALID);
+        assertThat(execute(SELECT, scenario.getTimestamp()).values()).isNotEmpty();
     }
 
     @Test
