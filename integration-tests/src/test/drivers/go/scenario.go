@@ -127,8 +127,17 @@ func checkCountersAndLists(session *gocql.Session) {
 	}
 	requireSuccess(session.Query("UPDATE golang.queues SET tracks[?] = ?, device.volume = ? WHERE id = 1", 1, "c", 7).Exec())
 
-	var count int64
+	for attempt := 0; attempt < nodeCount; attempt++ {
+		requireSuccess(session.Query("UPDATE golang.queues SET tracks = ? WHERE id = 2", []string{"a", "b"}).
+			WithTimestamp(timestamp).Exec())
+	}
 	var tracks []string
+	requireSuccess(session.Query("SELECT tracks FROM golang.queues WHERE id = 2").Scan(&tracks))
+	if !reflect.DeepEqual(tracks, []string{"a", "b"}) {
+		log.Panicf("expected tracks=[a b] after a repeated replacement, found %v", tracks)
+	}
+
+	var count int64
 	var device map[string]interface{}
 	requireSuccess(session.Query("SELECT n FROM golang.plays WHERE id = 1").Scan(&count))
 	requireSuccess(session.Query("SELECT tracks, device FROM golang.queues WHERE id = 1").Scan(&tracks, &device))

@@ -231,9 +231,13 @@ public final class AdditionWorkload {
             String text,
             long timestamp,
             Consumer<AdditionHistory.Write> recorder) {
-        // The delete of a counter has the guarantees of QUORUM at any level.
+        // The delete of a counter has at least the guarantees of QUORUM.
         Supplier<Operation.Span> span = cluster.getHistory()
-                .beginSpan("a client", id == AdditionHistory.ALL_IDS ? ConsistencyLevel.QUORUM : consistency);
+                .beginSpan(
+                        "a client",
+                        id == AdditionHistory.ALL_IDS && consistency != ConsistencyLevel.ALL
+                                ? ConsistencyLevel.QUORUM
+                                : consistency);
         BooleanSupplier isReplicaLost = cluster.getHistory().watchReplicaLoss();
         return execute(consistency, text, timestamp).thenApply(response -> {
             boolean isUnknown =
