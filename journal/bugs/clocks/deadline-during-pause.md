@@ -10,4 +10,10 @@ reports its time. It is a lower bound, and a deadline needs an upper one. The pe
 
 **Fix.** The check before the proposal uses the clock without that cap. The check at the start of a round keeps the cap, so a replica with a wrong clock still passes its statements to the next one.
 
-**Test.** `ForwardedStatementTest.executesNoStatementWhoseDeadlinePassedDuringAPauseOfTheReplica`.
+## A paused coordinator
+
+A conditional write that waited in the socket of a stopped coordinator was applied 6 s after it had reached the node, in both of two trials. The promise is 4 s.
+Its deadline now counts from the start of the pause, which the metadata lease already recorded for schema statements. The node cannot tell such a request from a new one,
+so for 1 s after a pause of over 3 s it answers conditional writes with `Overloaded`. A pause of under 0.5 s is not recorded.
+
+**Tests.** `ForwardedStatementTest.executesNoStatementWhoseDeadlinePassedDuringAPauseOfTheReplica`, and the same for the coordinator.

@@ -399,6 +399,11 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
     }
 
     @Override
+    public long getEarliestArrivalNanos(long readNanos) {
+        return lease.extendToStallStart(readNanos);
+    }
+
+    @Override
     public boolean hasMetadataLease(long nowNanos) {
         return lease.isValid(nowNanos);
     }

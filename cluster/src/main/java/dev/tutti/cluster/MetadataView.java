@@ -20,6 +20,12 @@ public interface MetadataView {
     /** Returns whether statements may be planned by {@link #getMetadata} at this monotonic time. One volatile read. */
     boolean hasMetadataLease(long nowNanos);
 
+    /**
+     * Returns the start of a stall of this node during which a request that was read at readNanos may have arrived, or else
+     * readNanos. Requires that {@link #hasMetadataLease} has held since readNanos.
+     */
+    long getEarliestArrivalNanos(long readNanos);
+
     /** Completes with true once {@link #hasMetadataLease} holds, or with false after at most 2.5 probe intervals. */
     CompletableFuture<Boolean> waitForMetadataLease();
 

@@ -155,6 +155,11 @@ final class InMemoryCluster implements ClusterService, Liveness, SchemaChangeSer
     }
 
     @Override
+    public long getEarliestArrivalNanos(long readNanos) {
+        return readNanos;
+    }
+
+    @Override
     public boolean hasMetadataLease(long nowNanos) {
         return true;
     }

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  *       stay unreachable it carries on, and replicas fence its requests; see journal/design/stale-metadata.md.
  * </ul>
  *
- * Confined to the control loop, but for {@link #isValid} and {@link #getRefusedEpoch}.
+ * Confined to the control loop, but for {@link #isValid}, {@link #extendToStallStart} and {@link #getRefusedEpoch}.
  */
 public final class MetadataLease {
     private static final Logger LOGGER = LoggerFactory.getLogger(MetadataLease.class);
@@ -160,6 +160,11 @@ public final class MetadataLease {
         if (hasStalled(context.getNowNanos())) {
             recordStall(lastTickNanos);
         }
+        return extendToStallStart(readNanos);
+    }
+
+    /** Equals {@link #getEarliestArrivalNanos} if the lease has been valid since readNanos, because a renewal follows the record of a stall. */
+    public long extendToStallStart(long readNanos) {
         return stalls.extendToStallStart(readNanos);
     }
 

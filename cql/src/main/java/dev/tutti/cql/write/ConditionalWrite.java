@@ -187,8 +187,10 @@ final class ConditionalWrite implements RequestCallback<byte[]> {
                 body.toByteArray());
         attempt.getShard().recycleBuffer(body);
         // A client that has given up relies on a deadline that counts from the arrival.
-        long ageNanos = attempt.getShard().getLoop().getClock().getMonotonicNanos()
-                - attempt.getContext().getArrivalNanos();
+        long arrivalNanos = attempt.getShard()
+                .getCluster()
+                .getEarliestArrivalNanos(attempt.getContext().getArrivalNanos());
+        long ageNanos = attempt.getShard().getLoop().getClock().getMonotonicNanos() - arrivalNanos;
         attempt.getShard().getDataService().forward(statement, ageNanos, this);
     }
 

@@ -103,6 +103,23 @@ class ForwardedStatementTest {
     }
 
     @Test
+    void executesNoStatementWhoseDeadlinePassedDuringAPauseOfTheCoordinator() {
+        CqlClient client = paxos.connect(second);
+        paxos.simulation.await(client.getLogin());
+        second.getProcess().pause();
+        var append = client.execute(ConsistencyLevel.QUORUM, APPEND);
+        paxos.simulation.runFor(PaxosScenario.TIMEOUT.plusSeconds(2));
+        assertThat(paxos.read(third)).isEmpty();
+
+        second.getProcess().resume();
+
+        assertThat(paxos.simulation.await(append).error()).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(paxos.read(third)).isEmpty();
+        paxos.simulation.runFor(Duration.ofSeconds(2));
+        assertThat(paxos.isApplied(paxos.start(second, APPEND))).isTrue();
+    }
+
+    @Test
     void turnsToTheNextReplicaOnceTheFirstHasStopped() {
         first.getMachine().killProcess();
         paxos.simulation.runFor(Duration.ofSeconds(1));
