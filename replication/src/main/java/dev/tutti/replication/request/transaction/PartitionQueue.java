@@ -26,7 +26,7 @@ final class PartitionQueue implements RequestCallback<VoteRequest> {
     private static final long MAX_MARKER_AGE_MICROS = TimeUnit.SECONDS.toMicros(1);
 
     private static final RequestFailure EXPIRED = new RequestFailure.Overloaded(
-            "the statement was not executed: requests.timeout expired while it waited for its partition");
+            "the statement was not executed: requests.timeout expired while it waited for its partition or for a busy or paused node");
 
     final PartitionKey key;
     private final TransactionCoordinator coordinator;
