@@ -97,10 +97,12 @@
 - [CPU per operation after the robustness work](measurements/cpu-per-operation.md)
 - [Final measurements](measurements/final-measurements.md)
 - [What broke at 30, 150 and 1,000 nodes](measurements/fleet-scale.md)
+- [The headline at Zolt's rate, transactions and logins on a quiet machine](measurements/headline-at-zolts-rate.md)
 - [Latency through a rack outage](measurements/outage-latency.md)
 - [Every statement kind beside Cassandra](measurements/statement-kinds.md)
 - [Seeds, scripts and CPU after the restructuring](measurements/sweep-after-restructuring.md)
 - [The tail on 8-core nodes, by cause](measurements/tail-latency.md)
+- [Data ten times memory](measurements/ten-times-memory.md)
 - [Traffic that Tutti was not tuned to](measurements/varied-workloads.md)
 
 ## reviews
@@ -114,6 +116,7 @@
 - [What the tests on real processes found](reviews/integration-tests.md)
 - [Test of lightweight transactions and forwarding](reviews/lightweight-transactions-test.md)
 - [Testing the order of statements](reviews/ordering-test.md)
+- [Test of the admission gate, lossy links and the TLS accept loop](reviews/overload-test.md)
 - [Testing confirmed reads](reviews/read-confirmation-test.md)
 - [Test of reads as plan, load and merge](reviews/read-plan-test.md)
 - [Test of removals, replacements and the handover](reviews/removal-test.md)
@@ -133,6 +136,7 @@
 - [A cut-off node with a drifting clock outranked later writes and expired live rows](bugs/clocks/cut-off-drifting-clock.md)
 - [A node that had been cut off did not follow the cluster clock](bugs/clocks/cut-off-node-behind-cluster-clock.md)
 - [A node that was cut off and then paused erased rows with TTL writes](bugs/clocks/cut-off-state-survives-pause.md)
+- [A paused replica applied a conditional write after its deadline](bugs/clocks/deadline-during-pause.md)
 - [A cut link and one wrong clock stopped all three coordinators](bugs/clocks/expired-sample-stops-all-coordinators.md)
 - [One fast clock made all nodes refuse writes, and purged live rows](bugs/clocks/fast-clock-drags-cluster-clock.md)
 - [The first seed's wrong clock became the cluster's time](bugs/clocks/founder-clock-ahead.md)
@@ -243,6 +247,7 @@
 
 ## bugs/limits
 
+- [The wait for admission was missing from a statement's age](bugs/limits/admission-wait-before-arrival.md)
 - [The kernel killed a node whose block cache shrank too late](bugs/limits/block-cache-shrinks-too-late.md)
 - [The limits on a statement's cost refused statements that b18cc03 served](bugs/limits/cost-limits-refuse-valid-statements.md)
 - [Sorted files exhausted the descriptors](bugs/limits/descriptor-exhaustion.md)

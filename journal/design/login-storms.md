@@ -35,3 +35,4 @@ A node with two processors still hashes on one thread, and needs 7.5 s for 50 ro
 ## Measurement
 
 `bench/login_storm.py` opens the connections while `tutti bench --window 1s` records the latency of open sessions.
+The [worst second](../measurements/headline-at-zolts-rate.md#logins) had a p99 of 8.1 ms.

@@ -1,0 +1,30 @@
+# The headline at Zolt's rate, transactions and logins on a quiet machine
+
+Commits 7b2373ae and e125d463, which have the same code, on an otherwise idle 32-vCPU AMD EPYC virtual machine. No run gave a wrong answer.
+
+## The headline
+
+`headline --rate 110000 --sessions 4` on 3 × 8 cores with data in memory, three runs in a row on new seeds. Steal was at most 0.1%.
+Cells are the read and write p99 of the worst 10-second window, in ms.
+
+| Seed | Healthy | Outage | Catch-up and after | Client port open and copies identical after | Result |
+|---|---|---|---|---|---|
+| 701 | 1.65, 2.70 | 2.35, 4.22 | 2.32, 3.95 | 14.3 s | Passes |
+| 702 | 1.08, 2.18 | 2.18, 4.61 | 2.62, 4.35 | 15.5 s | Passes |
+| 703 | 1.26, 2.30 | 2.06, 4.22 | 2.02, 3.73 | 13.2 s | Passes |
+
+The servers used 88 µs per operation while healthy. The second of the kill had 6.6 to 9.1 ms, of which the client's I/O threads caused 72 to 88%.
+
+## Transactions
+
+Single runs at saturation on 3 × 2 cores, after 40 s of warm-up.
+
+| Workload | Per second | p99, ms | Server CPU each, µs |
+|---|---|---|---|
+| `conditional --zipf 0` | 30,700 | 43 | 164 |
+| `counters` | 100,300 | 12 | 41 |
+
+## Logins
+
+Two bursts of 10,000 TLS logins took 5.6 and 5.2 s without an error, beside 30,000 operations/s. Of 31 one-second windows, three had a
+p99 above 5 ms: 5.1, 6.0 and 8.1 ms.
