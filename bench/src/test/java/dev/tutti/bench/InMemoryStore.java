@@ -15,7 +15,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 
-/** A last-write-wins store with one selectable behavior, which affects a tenth of the writes. */
+/** A last-write-wins store with one selectable behavior, which affects every tenth insert and every tenth delete. */
 final class InMemoryStore implements RowStore {
     enum Behavior {
         CORRECT,
@@ -35,6 +35,8 @@ final class InMemoryStore implements RowStore {
     private final Map<Partition, StoredRow> transientRows = new HashMap<>();
     private final SplittableRandom random = new SplittableRandom(1);
     private Behavior behavior = Behavior.CORRECT;
+    private int insertCount;
+    private int deleteCount;
 
     synchronized void setBehavior(Behavior behavior) {
         this.behavior = behavior;
@@ -49,7 +51,8 @@ final class InMemoryStore implements RowStore {
             }
         };
         RuntimeException failure = null;
-        switch (random.nextInt(10) == 0 ? behavior : Behavior.CORRECT) {
+        int sequenceNumber = Versions.isDelete(version) ? ++deleteCount : ++insertCount;
+        switch (sequenceNumber % 10 == 0 ? behavior : Behavior.CORRECT) {
             case CORRECT -> apply.run();
             case DELAYS_UNKNOWN_WRITES -> {
                 delayedWrites.add(apply);
