@@ -104,6 +104,7 @@
 - [The tail on 8-core nodes, by cause](measurements/tail-latency.md)
 - [Data ten times memory](measurements/ten-times-memory.md)
 - [Traffic that Tutti was not tuned to](measurements/varied-workloads.md)
+- [Where the time goes at full size](measurements/where-the-time-goes.md)
 
 ## reviews
 
