@@ -24,12 +24,15 @@ abstract class FaultCommand extends ScenarioCommand {
     @Option(names = "--after-convergence", defaultValue = "30s", description = "Measured time after convergence.")
     Duration afterConvergence = Duration.ZERO;
 
+    @Option(names = "--no-verify", description = "Skip the final comparison, which reads all data of every replica.")
+    boolean skipsVerify;
+
     abstract Scenario createScenario(LiveLoad liveLoad, RecoveryPhase recovery);
 
     @Override
     final Scenario createScenario() {
         cluster.requireFaultCommands();
-        return base.wrapScenario(
-                createScenario(live.createLiveLoad(warmUp), new RecoveryPhase(deadline, afterConvergence)));
+        return base.wrapScenario(createScenario(
+                live.createLiveLoad(warmUp), new RecoveryPhase(deadline, afterConvergence, !skipsVerify)));
     }
 }

@@ -25,7 +25,7 @@ public record CatchUpScenario(LiveLoad liveLoad, Backlog backlog, RecoveryPhase 
             PassRules.requireP99Holds(run, windows, healthy, liveLoad.p99LimitMillis());
             PassRules.requireNoErrors(run, windows, List.of());
         }
-        RecoveryPhase.verifyReplicas(run);
+        recovery.verifyReplicasIfEnabled(run);
         run.runStep("backlog_read_back", steps.readBack());
     }
 }

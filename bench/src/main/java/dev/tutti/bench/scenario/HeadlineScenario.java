@@ -25,6 +25,6 @@ public record HeadlineScenario(LiveLoad liveLoad, Duration outage, RecoveryPhase
         }
         PassRules.requireP99(run, windows, liveLoad.p99LimitMillis());
         PassRules.requireNoErrors(run, windows, outageWindows.subList(0, 1));
-        RecoveryPhase.verifyReplicas(run);
+        recovery.verifyReplicasIfEnabled(run);
     }
 }

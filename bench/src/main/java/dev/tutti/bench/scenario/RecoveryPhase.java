@@ -15,8 +15,9 @@ import java.util.stream.Stream;
  *
  * @param deadline the time from the start of the restart within which the replicas must be identical
  * @param afterConvergence how long the load continues afterwards
+ * @param verifiesReplicas whether a full comparison of the replicas follows the load
  */
-public record RecoveryPhase(Duration deadline, Duration afterConvergence) {
+public record RecoveryPhase(Duration deadline, Duration afterConvergence, boolean verifiesReplicas) {
     /** The result that holds the seconds from the start of the restart until convergence. */
     public static final String CONVERGENCE_SECONDS = "convergence_seconds";
     /** The result that holds the seconds from the start of the restart until the client ports were open. */
@@ -31,6 +32,10 @@ public record RecoveryPhase(Duration deadline, Duration afterConvergence) {
         double convergenceSeconds;
         boolean converged;
         final Map<String, Double> counterIncreases = new TreeMap<>();
+    }
+
+    public RecoveryPhase(Duration deadline, Duration afterConvergence) {
+        this(deadline, afterConvergence, true);
     }
 
     /** Returns the windows from the restart to the end. */
@@ -49,6 +54,12 @@ public record RecoveryPhase(Duration deadline, Duration afterConvergence) {
         var converged = run.measure(load, "converged", timings.converged ? afterConvergence : Duration.ZERO);
         return Stream.concat(catchUp.windows().stream(), converged.windows().stream())
                 .toList();
+    }
+
+    void verifyReplicasIfEnabled(BenchRun run) throws InterruptedException {
+        if (verifiesReplicas) {
+            verifyReplicas(run);
+        }
     }
 
     /** Compares the replicas. Must precede any read-back, whose read repair would hide differences. */
