@@ -9,6 +9,7 @@ import com.datastax.oss.protocol.internal.response.event.SchemaChangeEvent;
 import com.datastax.oss.protocol.internal.response.event.StatusChangeEvent;
 import com.datastax.oss.protocol.internal.response.result.Rows;
 import dev.tutti.cluster.NodeStatus;
+import dev.tutti.testkit.simulation.SimulatedProcess;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,6 +91,61 @@ class SchemaTest {
 
         client.run("TRUNCATE t");
         assertThat(client.select("SELECT * FROM t")).isEmpty();
+    }
+
+    @Test
+    void reportsTuningOptionsBackAndDescribesThem() {
+        String select = "SELECT min_index_interval, max_index_interval, crc_check_chance, compaction, read_repair,"
+                + " incremental_backups FROM system_schema.tables WHERE keyspace_name = 'ks'";
+        String expectedRow = "64 2048 0.5 {'class':'it''s'} 'NONE' false";
+        client.run(
+                "CREATE TABLE t (k int PRIMARY KEY) WITH min_index_interval = 64 AND read_repair = 'NONE'"
+                        + " AND compaction = {'class': 'X', 'min_threshold': 2}",
+                "ALTER TABLE t WITH compaction = {'class': 'it''s'} AND crc_check_chance = 0.5"
+                        + " AND incremental_backups = false",
+                "TRUNCATE t");
+        assertThat(client.select(select)).containsExactly(expectedRow);
+
+        var description = (Rows) client.call(new Query("DESCRIBE TABLE t"));
+        client.run(
+                "DROP TABLE t",
+                UTF_8.decode(description.getData().remove().getLast()).toString());
+
+        assertThat(client.select(select)).containsExactly(expectedRow);
+    }
+
+    @Test
+    void refusesTuningOptionsOfTheWrongTypeOrRange() {
+        String create = "CREATE TABLE t (k int PRIMARY KEY) WITH ";
+
+        assertThat(client.getError(create + "min_index_interval = 'x'")).startsWith("SYNTAX_ERROR");
+        assertThat(client.getError(create + "compaction = 'x'")).startsWith("SYNTAX_ERROR");
+        assertThat(client.getError(create + "min_index_interval = 0")).startsWith("CONFIG_ERROR");
+        assertThat(client.getError(create + "crc_check_chance = 'NaN'")).startsWith("CONFIG_ERROR");
+        assertThat(client.getError(create + "memtable = '" + "x".repeat(2_001) + "'"))
+                .startsWith("INVALID");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            quoteCharacter = '"',
+            value = {"4, 128 32, null null", "5, 64 32, 'static' 'set<int>'"})
+    void keepsSchemaDetailsOnlyOnceAllNodesDo(int protocolVersion, String expectedInterval, String expectedDrop) {
+        TestClient other = new TestNode(
+                        CqlSettings.DEFAULTS, SimulatedProcess.DEFAULT_MEMORY_BUDGET_BYTES, protocolVersion)
+                .connect();
+
+        other.run(
+                "CREATE TABLE t (k int, c int, s set<int> static, PRIMARY KEY (k, c)) WITH min_index_interval = 16",
+                "ALTER TABLE t WITH min_index_interval = 64 AND gc_grace_seconds = 32",
+                "ALTER TABLE t DROP s");
+
+        assertThat(
+                        other.select(
+                                "SELECT min_index_interval, gc_grace_seconds FROM system_schema.tables WHERE keyspace_name = 'ks'"))
+                .containsExactly(expectedInterval);
+        assertThat(other.select("SELECT kind, type FROM system_schema.dropped_columns"))
+                .containsExactly(expectedDrop);
     }
 
     @Test

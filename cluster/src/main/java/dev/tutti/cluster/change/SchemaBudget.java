@@ -90,7 +90,8 @@ public final class SchemaBudget {
             case SchemaChange.CreateTable creation
             when !editor.hasTable(creation.keyspace(), creation.table()) -> applyDefinition(editor, change);
             case SchemaChange.AlterTableOptions alteration
-            when alteration.comment() != null && !alteration.comment().isEmpty() -> applyDefinition(editor, change);
+            when (alteration.comment() != null && !alteration.comment().isEmpty())
+                    || !alteration.tuningValues().isEmpty() -> applyDefinition(editor, change);
             case SchemaChange.AddColumns _, TypeChange.CreateType _, TypeChange.AddField _, TypeChange.RenameFields _ ->
                 applyDefinition(editor, change);
             case RingChange.Decommission(var nodeId) -> applyDeparture(editor, change, nodeId);

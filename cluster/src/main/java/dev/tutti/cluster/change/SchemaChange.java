@@ -4,7 +4,10 @@ import dev.tutti.cluster.metadata.ColumnKind;
 import dev.tutti.cluster.metadata.Replication;
 import dev.tutti.cluster.metadata.TableMetadata.ColumnDrop;
 import dev.tutti.cluster.metadata.TableOptions;
+import dev.tutti.cluster.metadata.TableOptions.TuningValue;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A change of keyspaces, tables or types. For IF [NOT] EXISTS, the caller ignores the corresponding rejection. */
@@ -89,8 +92,24 @@ public sealed interface SchemaChange extends MetadataChange
             @Nullable Integer gcGraceSeconds,
             @Nullable Integer defaultTtlSeconds,
             @Nullable String comment,
-            @Nullable Boolean isInImportMode)
+            @Nullable Boolean isInImportMode,
+            Map<String, TuningValue> tuningValues)
             implements SchemaChange {
+        public AlterTableOptions {
+            // Protocol version 4 lacks this component.
+            tuningValues = Objects.requireNonNullElse(tuningValues, Map.of());
+        }
+
+        public AlterTableOptions(
+                String keyspace,
+                String table,
+                @Nullable Integer gcGraceSeconds,
+                @Nullable Integer defaultTtlSeconds,
+                @Nullable String comment,
+                @Nullable Boolean isInImportMode) {
+            this(keyspace, table, gcGraceSeconds, defaultTtlSeconds, comment, isInImportMode, Map.of());
+        }
+
         public AlterTableOptions(
                 String keyspace,
                 String table,

@@ -24,7 +24,9 @@ import dev.tutti.cluster.metadata.TableOptions;
 import dev.tutti.cluster.metadata.Truncation;
 import dev.tutti.cluster.version.ClusterFeature;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -118,7 +120,9 @@ record SchemaEditor(MetadataBuilder builder) {
                 INVALID,
                 "table " + name + " has no partition key");
         UUID uuid = builder.identity.computeTableUuid(builder.nextTableId);
-        putEmptyTable(uuid, keyspace.id(), name, List.copyOf(columns), List.of(), List.of(), creation.options());
+        TableOptions options =
+                keepsDetails() ? creation.options() : creation.options().withTuningValues(Map.of());
+        putEmptyTable(uuid, keyspace.id(), name, List.copyOf(columns), List.of(), List.of(), options);
         if (builder.isEnabled(ClusterFeature.STATEMENT_ORDERING)
                 && RestoreState.parseComment(creation.options().comment()).isIncomplete()) {
             // The rows of a restore have no statement, and are later than any TRUNCATE or DROP that was sent before it.
@@ -126,6 +130,11 @@ record SchemaEditor(MetadataBuilder builder) {
                     ChangeScope.createRowsPath(keyspace.name(), name), false, 0, builder.wallMicros);
             StatementRecordEditor.addRecords(builder, List.of(rows));
         }
+    }
+
+    /** A node of an earlier release would discard the details, and so compute another epoch. */
+    private boolean keepsDetails() {
+        return builder.isEnabled(ClusterFeature.SCHEMA_DETAILS);
     }
 
     private void truncateTable(SchemaChange.TruncateTable truncation) {
@@ -248,7 +257,8 @@ record SchemaEditor(MetadataBuilder builder) {
                         Math.max(
                                 builder.wallMicros,
                                 table.findDrop(name).map(ColumnDrop::wallMicros).orElse(Long.MIN_VALUE)),
-                        builder.confirmedMicros));
+                        builder.confirmedMicros,
+                        keepsDetails() ? column : null));
             }
         }
         List<ColumnMetadata> columns = table.columns().stream()
@@ -266,12 +276,17 @@ record SchemaEditor(MetadataBuilder builder) {
 
     private void alterOptions(SchemaChange.AlterTableOptions alteration) {
         TableMetadata table = requireTable(alteration.keyspace(), alteration.table());
+        var tuningValues = new HashMap<>(table.options().tuningValues());
+        if (keepsDetails()) {
+            tuningValues.putAll(alteration.tuningValues());
+        }
         var options = new TableOptions(
                 requireNonNullElse(alteration.gcGraceSeconds(), table.options().gcGraceSeconds()),
                 requireNonNullElse(
                         alteration.defaultTtlSeconds(), table.options().defaultTtlSeconds()),
                 requireNonNullElse(alteration.comment(), table.options().comment()),
-                requireNonNullElse(alteration.isInImportMode(), table.options().isInImportMode()));
+                requireNonNullElse(alteration.isInImportMode(), table.options().isInImportMode()),
+                tuningValues);
         updateTable(table, table.columns(), table.droppedColumnIds(), table.columnDrops(), options);
         if (options.defaultTtlSeconds() != table.options().defaultTtlSeconds()) {
             builder.addPendingChange(alteration);
@@ -283,6 +298,8 @@ record SchemaEditor(MetadataBuilder builder) {
         var drops = new ArrayList<>(table.columnDrops());
         inheritance.columnDrops().stream()
                 .filter(drop -> table.findDrop(drop.name()).isEmpty())
+                .map(drop ->
+                        keepsDetails() ? drop : new ColumnDrop(drop.name(), drop.wallMicros(), drop.confirmedMicros()))
                 .forEach(drops::add);
         // A floor in the future, from clocks that were ahead, would refuse every write. The cluster clock is no
         // bound, since it lags after a stop of all nodes.

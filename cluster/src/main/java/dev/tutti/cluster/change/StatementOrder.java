@@ -69,6 +69,7 @@ public final class StatementOrder {
                 addValue(path, "default_time_to_live", options.defaultTtlSeconds());
                 addValue(path, "comment", options.comment());
                 addValue(path, "import_mode", options.isInImportMode());
+                options.tuningValues().forEach((name, value) -> addValue(path, name, value));
             }
             case TypeChange typeChange -> addTypeProperties(typeChange);
             case RoleChange.AlterRole alteration -> {

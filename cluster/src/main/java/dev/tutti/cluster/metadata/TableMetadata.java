@@ -1,5 +1,6 @@
 package dev.tutti.cluster.metadata;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -27,8 +28,21 @@ public record TableMetadata(
         TableOptions options,
         GracePolicy gracePolicy,
         long modificationEpoch) {
-    /** @param confirmedMicros the time by the cluster clock if that is earlier; 0 in records of earlier releases */
-    public record ColumnDrop(String name, long wallMicros, long confirmedMicros) {
+    /**
+     * @param confirmedMicros the time by the cluster clock if that is earlier; 0 in records of earlier releases
+     * @param column the definition that was dropped; null in records of earlier releases
+     */
+    public record ColumnDrop(
+            String name,
+            long wallMicros,
+            long confirmedMicros,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            ColumnMetadata column) {
+        public ColumnDrop(String name, long wallMicros, long confirmedMicros) {
+            this(name, wallMicros, confirmedMicros, null);
+        }
+
         /** Returns the time of the drop even if all wall clocks were ahead, and still are. */
         public long getEarliestMicros() {
             return confirmedMicros != 0 ? confirmedMicros : wallMicros;

@@ -28,6 +28,10 @@ public enum ClusterFeature {
     MEMBER_HISTORY(5),
     /** A column can be a list or a user-defined type that is not frozen. */
     NON_FROZEN_COLUMNS(5),
+    /** A table keeps its storage-tuning options and the definitions of its dropped columns. */
+    SCHEMA_DETAILS(5),
+    /** A node has the keyspace system_traces, and fetches traces from their coordinators. */
+    QUERY_TRACING(5),
     /** A column can be a counter. */
     COUNTERS(5),
     /** Replicas have {@link dev.tutti.cluster.metadata.InternalTable}s, take forwarded statements, and vote on conditional ones. */

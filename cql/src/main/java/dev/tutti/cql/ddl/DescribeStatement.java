@@ -2,6 +2,7 @@ package dev.tutti.cql.ddl;
 
 import dev.tutti.cluster.metadata.ColumnKind;
 import dev.tutti.cluster.metadata.TableOptions;
+import dev.tutti.cluster.metadata.TableOptions.TuningValue;
 import dev.tutti.cluster.metadata.TypeMetadata;
 import dev.tutti.cql.execution.ColumnSpec;
 import dev.tutti.cql.execution.Plan;
@@ -14,6 +15,7 @@ import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.schema.Column;
 import dev.tutti.cql.schema.SchemaCatalog;
 import dev.tutti.cql.schema.Table;
+import dev.tutti.cql.schema.TuningOption;
 import dev.tutti.cql.term.Compilation;
 import dev.tutti.cql.types.NativeType;
 import dev.tutti.cql.types.Values;
@@ -202,6 +204,22 @@ public final class DescribeStatement {
         clause.add("comment = " + Syntax.formatString(options.comment()))
                 .add("default_time_to_live = " + options.defaultTtlSeconds())
                 .add("gc_grace_seconds = " + options.gcGraceSeconds());
+        for (TuningOption option : TuningOption.values()) {
+            TuningValue value = options.tuningValues().get(option.getName());
+            if (value != null) {
+                clause.add(option.getName() + " = " + formatTuningValue(option.getKind(), value));
+            }
+        }
         return (options.isInImportMode() ? clause.add("import_mode = true") : clause).toString();
+    }
+
+    private static String formatTuningValue(TuningOption.Kind kind, TuningValue value) {
+        String constant = value.constant();
+        if (constant != null) {
+            return kind == TuningOption.Kind.TEXT ? Syntax.formatString(constant) : constant;
+        }
+        return value.entries().entrySet().stream()
+                .map(entry -> Syntax.formatString(entry.getKey()) + ": " + Syntax.formatString(entry.getValue()))
+                .collect(Collectors.joining(", ", "{", "}"));
     }
 }

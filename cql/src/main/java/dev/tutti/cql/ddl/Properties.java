@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code name = value} pairs of a WITH clause. */
@@ -46,11 +47,20 @@ final class Properties {
 
     @Nullable
     Integer findInteger(String name) {
+        return findNumber(name, "integer", Integer::valueOf);
+    }
+
+    @Nullable
+    Double findDouble(String name) {
+        return findNumber(name, "number", Double::valueOf);
+    }
+
+    private <T> @Nullable T findNumber(String name, String typeName, Function<String, T> parser) {
         String text = findText(name);
         try {
-            return text == null ? null : Integer.valueOf(text);
+            return text == null ? null : parser.apply(text);
         } catch (NumberFormatException _) {
-            throw CqlException.syntax("Invalid integer " + text + " for property '" + name + "'");
+            throw CqlException.syntax("Invalid " + typeName + " " + text + " for property '" + name + "'");
         }
     }
 

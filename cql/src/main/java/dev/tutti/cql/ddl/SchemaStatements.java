@@ -144,7 +144,8 @@ public final class SchemaStatements {
                         options.gcGraceSeconds(),
                         options.defaultTtlSeconds(),
                         options.getStoredComment(table),
-                        options.isInImportMode());
+                        options.isInImportMode(),
+                        options.tuningValues());
             }
             case AlterationContext other ->
                 throw CqlException.unsupported("ALTER TABLE " + other.getStart().getText());

@@ -2,11 +2,15 @@ package dev.tutti.cql.ddl;
 
 import dev.tutti.cluster.metadata.RestoreState;
 import dev.tutti.cluster.metadata.TableOptions;
+import dev.tutti.cluster.metadata.TableOptions.TuningValue;
 import dev.tutti.cql.parser.CqlParser.PropertyContext;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.schema.Table;
+import dev.tutti.cql.schema.TuningOption;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,27 +24,16 @@ record TableOptionChanges(
         @Nullable Integer defaultTtlSeconds,
         @Nullable String comment,
         @Nullable Boolean isInImportMode,
+        Map<String, TuningValue> tuningValues,
         List<String> warnings) {
     private static final int MAX_COMMENT_LENGTH = 10_000;
+    private static final int MAX_TUNING_VALUE_LENGTH = 2_000;
 
-    private static final List<String> TUNING_NAMES = List.of(
-            "additional_write_policy",
-            "allow_auto_snapshot",
-            "bloom_filter_fp_chance",
-            "caching",
-            "compaction",
-            "compression",
-            "crc_check_chance",
-            "dclocal_read_repair_chance",
-            "extensions",
-            "incremental_backups",
-            "max_index_interval",
-            "memtable",
-            "memtable_flush_period_in_ms",
-            "min_index_interval",
-            "read_repair",
-            "read_repair_chance",
-            "speculative_retry");
+    /** As in Cassandra, a statement's extensions are not stored. */
+    private static final List<String> TUNING_NAMES = Stream.concat(
+                    Stream.of("extensions"), Stream.of(TuningOption.values()).map(TuningOption::getName))
+            .toList();
+
     private static final List<String> KNOWN_NAMES = Stream.concat(
                     Stream.of("gc_grace_seconds", "default_time_to_live", "comment", "import_mode", "cdc", "id"),
                     TUNING_NAMES.stream())
@@ -70,15 +63,51 @@ record TableOptionChanges(
                 // A statement from DESCRIBE may have the suffix, which applies only to that table.
                 comment == null ? null : RestoreState.removeDeletions(comment),
                 properties.findBoolean("import_mode"),
+                parseTuningValues(properties),
                 ignored.isEmpty() ? List.of() : List.of("Tutti ignores the storage-tuning options " + ignored));
     }
 
-    private static @Nullable Integer findSeconds(Properties properties, String name, int maxSeconds) {
-        Integer seconds = properties.findInteger(name);
-        if (seconds != null && (seconds < 0 || seconds > maxSeconds)) {
-            throw CqlException.configuration(name + " must be between 0 and " + maxSeconds + ", not " + seconds);
+    private static Map<String, TuningValue> parseTuningValues(Properties properties) {
+        var values = new TreeMap<String, TuningValue>();
+        for (TuningOption option : TuningOption.values()) {
+            if (properties.getNames().contains(option.getName())) {
+                TuningValue value = parseTuningValue(properties, option.getName(), option.getKind());
+                int length = Objects.toString(value.constant(), value.entries().toString())
+                        .length();
+                if (length > MAX_TUNING_VALUE_LENGTH) {
+                    throw CqlException.limitExceeded("Length of " + option.getName(), length, MAX_TUNING_VALUE_LENGTH);
+                }
+                values.put(option.getName(), value);
+            }
         }
-        return seconds;
+        return values;
+    }
+
+    private static TuningValue parseTuningValue(Properties properties, String name, TuningOption.Kind kind) {
+        return switch (kind) {
+            case MAP -> new TuningValue(null, Objects.requireNonNull(properties.findMap(name)));
+            case TEXT -> createConstant(properties.findText(name));
+            case BOOLEAN -> createConstant(properties.findBoolean(name));
+            case POSITIVE_INT -> createConstant(checkRange(name, properties.findInteger(name), 1, Integer.MAX_VALUE));
+            case NON_NEGATIVE_INT ->
+                createConstant(checkRange(name, properties.findInteger(name), 0, Integer.MAX_VALUE));
+            case PROBABILITY -> createConstant(checkRange(name, properties.findDouble(name), 0.0, 1.0));
+        };
+    }
+
+    private static TuningValue createConstant(@Nullable Object constant) {
+        return new TuningValue(String.valueOf(constant), Map.of());
+    }
+
+    private static @Nullable Integer findSeconds(Properties properties, String name, int maxSeconds) {
+        return checkRange(name, properties.findInteger(name), 0, maxSeconds);
+    }
+
+    private static <T extends Comparable<T>> @Nullable T checkRange(String name, @Nullable T value, T min, T max) {
+        if (value != null && (value.compareTo(min) < 0 || value.compareTo(max) > 0)) {
+            throw CqlException.configuration(name + " must be between " + min + " and " + max + ", not " + value);
+        }
+        return value;
     }
 
     TableOptions applyToDefaults() {
@@ -87,7 +116,8 @@ record TableOptionChanges(
                 Objects.requireNonNullElse(gcGraceSeconds, defaults.gcGraceSeconds()),
                 Objects.requireNonNullElse(defaultTtlSeconds, defaults.defaultTtlSeconds()),
                 Objects.requireNonNullElse(comment, defaults.comment()),
-                Boolean.TRUE.equals(isInImportMode));
+                Boolean.TRUE.equals(isInImportMode),
+                tuningValues);
     }
 
     /** Returns the comment to store, which keeps the suffix of a restored table. */

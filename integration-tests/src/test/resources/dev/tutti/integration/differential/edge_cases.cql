@@ -372,4 +372,20 @@ UPDATE ks.j SET "Up" = (text)(ascii)'a' WHERE k = 6
 UPDATE ks.j SET a = (ascii)(text)'a' WHERE k = 6
 SELECT (text)(ascii)'a' AS hinted, "Up" FROM ks.j WHERE k = 6
 ALTER TABLE ks.j DROP ty
-SELECT table_name, column_name FROM system_schema.dropped_columns WHERE keyspace_name = 'differential' AND table_name = 'j'
+SELECT table_name, column_name, kind, type FROM system_schema.dropped_columns WHERE keyspace_name = 'differential' AND table_name = 'j'
+
+-- Tuning options, and selectors that Cassandra's grammar refuses.
+CREATE TABLE ks.tuned (k int PRIMARY KEY, m map<int, int>) WITH min_index_interval = 64 AND crc_check_chance = 0.5 AND read_repair = 'NONE'
+ALTER TABLE ks.tuned WITH max_index_interval = 512 AND caching = {'keys': 'NONE', 'rows_per_partition': 'NONE'} AND incremental_backups = false
+SELECT min_index_interval, max_index_interval, crc_check_chance, read_repair, caching, incremental_backups, allow_auto_snapshot, memtable FROM system_schema.tables WHERE keyspace_name = 'differential' AND table_name = 'tuned'
+ALTER TABLE ks.tuned WITH min_index_interval = 0
+ALTER TABLE ks.tuned WITH min_index_interval = 'x'
+ALTER TABLE ks.tuned WITH min_index_interval = 1.5
+ALTER TABLE ks.tuned WITH crc_check_chance = 2
+ALTER TABLE ks.tuned WITH bloom_filter_fp_chance = 'x'
+ALTER TABLE ks.tuned WITH memtable_flush_period_in_ms = -1
+ALTER TABLE ks.tuned WITH compaction = 'x'
+ALTER TABLE ks.tuned WITH read_repair = {'a': 'b'}
+SELECT m[1..2] FROM ks.tuned
+SELECT m[1][2] FROM ks.tuned
+SELECT (text)(ascii)'a' FROM ks.tuned

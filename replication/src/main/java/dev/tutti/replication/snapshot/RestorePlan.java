@@ -134,7 +134,9 @@ final class RestorePlan {
                 new TableOptions(
                         RESTORE_GRACE_SECONDS,
                         table.options().defaultTtlSeconds(),
-                        new TableRestore(snapshotId, table).formatComment(0))));
+                        new TableRestore(snapshotId, table).formatComment(0),
+                        false,
+                        table.options().tuningValues())));
     }
 
     private List<RoleChange> defineRole(Role role) {

@@ -134,7 +134,8 @@ public final class SnapshotService {
                         options.gcGraceSeconds(),
                         options.defaultTtlSeconds(),
                         RestoreState.removeDeletions(options.comment()),
-                        options.isInImportMode()),
+                        options.isInImportMode(),
+                        options.tuningValues()),
                 Stream.concat(
                                 table.columnDrops().stream(),
                                 deferred.columnDrops().stream()
