@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"reflect"
+	"strings"
 	"time"
 
 	"github.com/gocql/gocql"
@@ -146,6 +147,15 @@ func checkCountersAndLists(session *gocql.Session) {
 	}
 }
 
+func checkTrace(session *gocql.Session) {
+	var trace strings.Builder
+	update := session.Query("UPDATE golang.likes SET title = 'title0' WHERE user_id = 1 AND track_id = 0")
+	requireSuccess(update.Trace(gocql.NewTraceWriter(session, &trace)).Exec())
+	if !strings.Contains(trace.String(), "Sent WRITE_REQUEST") {
+		log.Panicf("expected a request to a replica in the trace, found %s", trace.String())
+	}
+}
+
 func main() {
 	cluster := gocql.NewCluster(os.Args[1])
 	// The defaults of 600 ms would test the speed of nodes that have just started.
@@ -177,6 +187,7 @@ func main() {
 	checkUserType(session)
 	checkCountersAndLists(session)
 	checkConditionalStatements(session)
+	checkTrace(session)
 
 	controlNodes("kill", "1")
 	retryUntilSuccess(session.Query("ALTER TABLE golang.likes ADD IF NOT EXISTS album text").Exec)

@@ -108,6 +108,10 @@ try {
   await checkUserType();
   await checkCountersAndLists();
   await checkConditionalStatements();
+  const traced = await client.execute(query, [0, 'title0'], { prepare: true, traceQuery: true });
+  const trace = await client.metadata.getTrace(traced.info.traceId);
+  assert.equal(trace.parameters.query, query);
+  assert.ok(trace.events.some((event) => event.activity.startsWith('Sent WRITE_REQUEST')));
 
   await controlFirstNode('kill');
   await waitUntil('the driver sees the node down', () => !contactPoint.isUp());

@@ -142,6 +142,9 @@ def run_scenario(cluster: Any) -> None:
     check_user_type(cluster, session)
     check_object_mapper(cluster)
     check_conditional_statements(session)
+    trace = session.execute(insert, [0, "title0"], trace=True).get_query_trace(TIMEOUT_SECONDS)
+    assert trace.parameters["query"] == insert.query_string
+    assert any(event.description.startswith("Sent WRITE_REQUEST") for event in trace.events)
 
     control_first_node("kill")
     wait_until("the driver sees the node down", lambda: not hosts["rack1"].is_up)

@@ -3,6 +3,7 @@ package dev.tutti.cql;
 import dev.tutti.cluster.ClusterService;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.cql.connection.NodeCqlService;
+import dev.tutti.cql.trace.TraceStore;
 import dev.tutti.replication.request.DataService;
 import java.util.List;
 
@@ -15,9 +16,10 @@ public interface CqlService {
             List<? extends EventLoop> shardLoops,
             List<? extends DataService> dataServices,
             TableSizeSource tableSizes,
+            TraceStore traces,
             Authenticator authenticator,
             RequestObserver observer) {
-        return new NodeCqlService(settings, cluster, shardLoops, dataServices, tableSizes, authenticator, observer);
+        return new NodeCqlService(settings, cluster, shardLoops, dataServices, tableSizes, traces, authenticator, observer);
     }
 
     /**

@@ -90,7 +90,11 @@ final class TestClient implements ClientChannel {
     }
 
     byte[] encode(int streamId, Message request) {
-        ByteBuf frame = codec.encode(Frame.forRequest(4, streamId, false, Frame.NO_PAYLOAD, request));
+        return encodeFrame(Frame.forRequest(4, streamId, false, Frame.NO_PAYLOAD, request));
+    }
+
+    private byte[] encodeFrame(Frame request) {
+        ByteBuf frame = codec.encode(request);
         byte[] bytes = ByteBufUtil.getBytes(frame);
         frame.release();
         return bytes;
@@ -116,6 +120,11 @@ final class TestClient implements ClientChannel {
     Message call(Message request) {
         send(encode(1, request));
         return receiveFrame().message;
+    }
+
+    Frame callTraced(Message request) {
+        send(encodeFrame(Frame.forRequest(4, 1, true, Frame.NO_PAYLOAD, request)));
+        return receiveFrame();
     }
 
     static QueryOptions createOptions(int consistency, List<ByteBuffer> values, int pageSize, ByteBuffer pagingState) {

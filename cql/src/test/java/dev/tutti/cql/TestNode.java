@@ -9,6 +9,8 @@ import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.cluster.metadata.Replication;
 import dev.tutti.cluster.version.ProtocolVersions;
 import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.core.runtime.Rpc;
+import dev.tutti.cql.trace.TraceStore;
 import dev.tutti.testkit.simulation.SimulatedProcess;
 import dev.tutti.testkit.simulation.Simulation;
 import java.util.ArrayList;
@@ -33,6 +35,7 @@ final class TestNode implements Authenticator {
     final List<String> checkedRoleNames = new ArrayList<>();
 
     final EventLoop loop;
+    final TraceStore traces;
     private boolean isLoginRequired;
     private String administratorPassword = ADMINISTRATOR_PASSWORD;
     private int saltCount;
@@ -56,6 +59,7 @@ final class TestNode implements Authenticator {
         loop = process.getLoop(0);
         cluster = new InMemoryCluster("10.0.0.1", protocolVersion, loop.getClock());
         data = new InMemoryDataService(loop, cluster);
+        traces = new TraceStore(cluster, loop, new Rpc(loop, process.getTransport(0)));
         service = createService(settings);
         applyChange(new SchemaChange.CreateKeyspace("ks", new Replication(Replication.Strategy.NETWORK_TOPOLOGY, 3)));
     }
@@ -90,6 +94,7 @@ final class TestNode implements Authenticator {
                 List.of(loop),
                 List.of(data),
                 () -> CompletableFuture.completedFuture(List.of()),
+ traces,
                 this,
                 (_, kind, error, _, description, _) -> observations.add(kind + " " + error + " " + description));
     }

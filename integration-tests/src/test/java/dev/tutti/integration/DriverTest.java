@@ -1,18 +1,24 @@
 package dev.tutti.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.datastax.oss.driver.api.core.AllNodesFailedException;
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.BatchStatement;
 import com.datastax.oss.driver.api.core.cql.BatchType;
+import com.datastax.oss.driver.api.core.cql.BoundStatement;
+import com.datastax.oss.driver.api.core.cql.ExecutionInfo;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
+import com.datastax.oss.driver.api.core.cql.QueryTrace;
 import com.datastax.oss.driver.api.core.cql.ResultSet;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.metadata.Node;
 import com.datastax.oss.driver.api.core.metadata.NodeState;
+import com.datastax.oss.driver.api.core.servererrors.UnavailableException;
 import dev.tutti.examples.ListenerDevices;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
@@ -22,6 +28,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -36,6 +43,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class DriverTest {
     private static final Path DRIVERS = Path.of("src", "test", "drivers").toAbsolutePath();
+    private static final String SELECT_TRACE = "SELECT * FROM system_traces.sessions WHERE session_id = ?";
     private static final int ROW_COUNT = 25;
 
     private static TestCluster cluster;
@@ -103,14 +111,19 @@ class DriverTest {
             PreparedStatement select = session.prepare("SELECT * FROM java.likes WHERE user_id = ?");
             assertPagedTitles(session.execute(select.bind(1).setPageSize(10)));
             checkUserType(session);
+            checkTrace(session, select.bind(1));
 
             Node contactPoint = session.getMetadata().getNodes().values().stream()
                     .filter(node -> "rack1".equals(node.getRack()))
                     .findFirst()
                     .orElseThrow();
+            UUID lostTraceId = session.execute(select.bind(1).setNode(contactPoint).setTracing(true))
+                    .getExecutionInfo().getTracingId();
             cluster.killNodes(1);
             TestCluster.awaitCondition("the driver sees the node down")
                     .until(() -> contactPoint.getState() == NodeState.DOWN);
+            assertThatThrownBy(() -> session.execute(SELECT_TRACE, lostTraceId))
+                    .isInstanceOfAny(UnavailableException.class, AllNodesFailedException.class);
             session.execute("ALTER TABLE java.likes ADD artist text");
             // The driver checks agreement over its control connection, which it reopens only after 1 to 1.15 s.
             TestCluster.awaitCondition("the control connection is open").until(session::checkSchemaAgreement);
@@ -216,6 +229,23 @@ class DriverTest {
                         .map(row -> row.getFormattedContents())
                         .all())
                 .containsExactly("[device:{name:'car',volume:NULL}]");
+    }
+
+    /** Every node returns the trace, which names every replica. */
+    private static void checkTrace(CqlSession session, BoundStatement select) {
+        ExecutionInfo execution = session.execute(select.setConsistencyLevel(ConsistencyLevel.ALL).setTracing(true))
+                .getExecutionInfo();
+
+        QueryTrace trace = execution.getQueryTrace();
+
+        assertThat(trace.getCoordinatorAddress()).isEqualTo(execution.getCoordinator().getBroadcastRpcAddress().orElseThrow());
+        for (Node node : session.getMetadata().getNodes().values()) {
+            String address = node.getBroadcastRpcAddress().orElseThrow().getAddress().getHostAddress();
+            assertThat(trace.getEvents()).anyMatch(event -> event.getActivity().startsWith("Replica " + address + " "));
+            assertThat(session.execute(SimpleStatement.newInstance(SELECT_TRACE, trace.getTracingId()).setNode(node)))
+                    .extracting(row -> row.getInt("duration"))
+                    .containsExactly(trace.getDurationMicros());
+        }
     }
 
     private static void assertPagedTitles(ResultSet rows) {

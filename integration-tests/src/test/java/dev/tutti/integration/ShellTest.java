@@ -54,6 +54,16 @@ class ShellTest {
     }
 
     @Test
+    void printsTracesWhileTracingIsOn() {
+        cluster.runCql("""
+                CREATE TABLE test.traced (id int PRIMARY KEY);
+                TRACING ON;
+                SELECT * FROM test.traced WHERE id = 1;
+                TRACING OFF""")
+                .assertSuccess("Tracing is on.", "Executing SELECT test.traced", "Sending the result", "Tracing is off.");
+    }
+
+    @Test
     void printsTheHeadersOfEachPageAfterAColumnChange() {
         String positions = IntStream.range(0, 101).mapToObj(Integer::toString).collect(Collectors.joining(","));
         cluster.runCql("""

@@ -6,6 +6,7 @@ import dev.tutti.cluster.marker.DiskMarker;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.cql.CqlService;
+import dev.tutti.cql.trace.TraceStore;
 import dev.tutti.cql.write.ProgramEvaluator;
 import dev.tutti.replication.DataNode;
 import dev.tutti.replication.NodeEnvironment;
@@ -155,6 +156,7 @@ public final class NodeStack implements AutoCloseable {
                 threads.getShardLoops(),
                 requestMonitor.getSamplingDataServices(),
                 dataNode::estimateTableSizes,
+ new TraceStore(dataNode.getCluster(), getControlLoop(), dataNode.getControlRpc()),
                 authenticator,
                 requestMonitor);
         return new Services(dataNode, requestMonitor, cql);

@@ -17,7 +17,7 @@ import org.jline.reader.ParsedLine;
 final class CqlCompleter implements Completer {
     private static final List<String> FIRST_KEYWORDS = splitWords(
             "ALTER BEGIN CONSISTENCY COPY CREATE DELETE DESCRIBE DROP EXIT GRANT HELP INSERT LIST REVOKE SELECT"
-                    + " TRUNCATE UPDATE USE");
+                    + " TRACING TRUNCATE UPDATE USE");
     private static final List<String> OTHER_KEYWORDS = splitWords(
             "ADD AND APPLY ASC BATCH BY CLUSTERING COUNT COUNTER DESC DISTINCT EXISTS FROM FROZEN IF IN INTO KEY KEYSPACE KEYSPACES"
                     + " LIMIT NOT ORDER PARTITION PER PRIMARY ROLE SET STATIC TABLE TABLES TIMESTAMP TO TOKEN TTL TYPE TYPES"
@@ -34,6 +34,7 @@ final class CqlCompleter implements Completer {
         String previousWord = line.wordIndex() == 0 ? "" : line.words().get(line.wordIndex() - 1);
         Stream<String> completions = switch (previousWord.toUpperCase(Locale.ROOT)) {
             case "" -> FIRST_KEYWORDS.stream();
+            case "TRACING" -> Stream.of("ON", "OFF");
             case "CONSISTENCY" -> Stream.of("ONE", "QUORUM", "ALL", "SERIAL");
             case "USE", "KEYSPACE" ->
                 session.getMetadata().getKeyspaces().keySet().stream().map(CqlCompleter::formatName);

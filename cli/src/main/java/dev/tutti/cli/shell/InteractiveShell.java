@@ -17,7 +17,7 @@ import org.jline.terminal.Terminal;
 /** Reads statements from a terminal, with line editing, history and completion. */
 final class InteractiveShell {
     private static final Pattern SINGLE_LINE_STATEMENT =
-            Pattern.compile("(?i)\\s*(EXIT|QUIT|HELP|\\?|CONSISTENCY(\\s+\\w+)?)\\s*");
+            Pattern.compile("(?i)\\s*(EXIT|QUIT|HELP|\\?|(CONSISTENCY|TRACING)(\\s+\\w+)?)\\s*");
     private static final Pattern SECRET = Pattern.compile("(?i)\\bPASSWORD\\b");
 
     private final ShellSession session;

@@ -6,6 +6,8 @@ import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.DefaultConsistencyLevel;
 import com.datastax.oss.driver.api.core.DriverException;
 import com.datastax.oss.driver.api.core.cql.ColumnDefinitions;
+import com.datastax.oss.driver.api.core.cql.ExecutionInfo;
+import com.datastax.oss.driver.api.core.cql.QueryTrace;
 import com.datastax.oss.driver.api.core.cql.ResultSet;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
@@ -26,8 +28,9 @@ import java.util.Locale;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Runs CQL statements and the shell's own (CONSISTENCY, COPY, HELP), and prints their results. */
+/** Runs CQL statements and the shell's own (CONSISTENCY, TRACING, COPY, HELP), and prints their results. */
 final class ShellExecutor {
     static final int PAGE_ROW_COUNT = 100;
 
@@ -48,6 +51,7 @@ final class ShellExecutor {
             """
             End a CQL statement with a semicolon. Tab completes keywords and names. The shell adds:
               CONSISTENCY [level]   show or set the consistency level
+              TRACING [ON|OFF]      show or set whether each statement's trace is printed
               %s
                                     import or export CSV; the options are %s
               EXIT                  leave the shell""".formatted(CopyStatement.USAGE, String.join(", ", CopyStatement.OPTION_NAMES));
@@ -57,6 +61,7 @@ final class ShellExecutor {
     private final PrintWriter errorOutput;
     private final BooleanSupplier nextPageConfirmation;
     private ConsistencyLevel consistency = ConsistencyLevel.QUORUM;
+    private boolean isTracing;
 
     /** {@code nextPageConfirmation} is asked between the pages of a result whether to continue. */
     ShellExecutor(
@@ -83,12 +88,21 @@ final class ShellExecutor {
                     }
                     output.println("Consistency level is " + consistency.name() + ".");
                 }
+                case "TRACING" -> {
+                    if (words.length > 1) {
+                        isTracing = parseSwitch(words[1]);
+                    }
+                    output.println("Tracing is " + (isTracing ? "on." : "off."));
+                }
                 case "COPY" -> runCopy(CopyStatement.parse(statement, shell));
                 default -> runQuery(statement);
             }
             // The next statement may delete what this one printed.
             CommandLines.checkOutput(output);
         } catch (DriverException | IOException e) {
+            if (e instanceof DriverException failure) {
+                printTrace(failure.getExecutionInfo());
+            }
             throw new CommandException(
                     Errors.describeError(e) + (needsUnresponsiveNode(statement, e) ? UNRESPONSIVE_NODE_ADVICE : ""), e);
         } finally {
@@ -112,6 +126,14 @@ final class ShellExecutor {
                 .findFirst()
                 .orElseThrow(() -> new CommandException(
                         "unknown consistency level " + name + "; the levels are " + CONSISTENCY_LEVELS));
+    }
+
+    private static boolean parseSwitch(String word) {
+        return switch (word.toUpperCase(Locale.ROOT)) {
+            case "ON" -> true;
+            case "OFF" -> false;
+            default -> throw new CommandException("TRACING takes ON or OFF, not " + word);
+        };
     }
 
     private void runCopy(CopyStatement copy) throws IOException {
@@ -144,6 +166,7 @@ final class ShellExecutor {
                 .execute(SimpleStatement.newInstance(query)
                         .setIdempotent(isDescription || SELECTION.matcher(query).lookingAt())
                         .setConsistencyLevel(consistency)
+                        .setTracing(isTracing)
                         .setPageSize(PAGE_ROW_COUNT));
         shell.handleSuccess(query, result.getExecutionInfo());
         result.getExecutionInfo().getWarnings().forEach(warning -> errorOutput.println("Warning: " + warning));
@@ -151,6 +174,25 @@ final class ShellExecutor {
             result.forEach(row -> output.println(row.getString("create_statement") + System.lineSeparator()));
         } else if (result.getColumnDefinitions().size() > 0) {
             printRows(result);
+        }
+        result.getExecutionInfos().forEach(this::printTrace);
+    }
+
+    /** The statement's outcome stands even if its trace cannot be read. */
+    private void printTrace(@Nullable ExecutionInfo execution) {
+        if (execution == null || execution.getTracingId() == null) {
+            return;
+        }
+        try {
+            QueryTrace trace = execution.getQueryTrace();
+            output.printf(
+                    "Trace %s: %d microseconds on %s%n",
+                    trace.getTracingId(), trace.getDurationMicros(), trace.getCoordinatorAddress().getHostString());
+            var table = new TextTable(List.of("microseconds", "activity"));
+            trace.getEvents().forEach(event -> table.addRow(event.getSourceElapsedMicros(), String.valueOf(event.getActivity())));
+            table.print(output);
+        } catch (DriverException | IllegalStateException e) {
+            errorOutput.println("Warning: cannot read trace " + execution.getTracingId() + ": " + Errors.describeError(e));
         }
     }
 

@@ -14,6 +14,7 @@ import dev.tutti.cql.execution.CqlShard;
 import dev.tutti.cql.statement.StatementCache;
 import dev.tutti.cql.statement.StatementCompiler;
 import dev.tutti.cql.system.SystemTables;
+import dev.tutti.cql.trace.TraceStore;
 import dev.tutti.replication.request.DataService;
 import java.util.List;
 import java.util.Set;
@@ -36,6 +37,7 @@ public final class NodeCqlService implements CqlService {
             List<? extends EventLoop> shardLoops,
             List<? extends DataService> dataServices,
             TableSizeSource tableSizes,
+            TraceStore traces,
             Authenticator authenticator,
             RequestObserver observer) {
         this.authenticator = authenticator;
@@ -47,6 +49,7 @@ public final class NodeCqlService implements CqlService {
                         dataServices.get(index),
                         cluster,
                         settings,
+                        traces,
                         observer))
                 .toList();
         var compiler =

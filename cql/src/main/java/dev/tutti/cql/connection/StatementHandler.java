@@ -22,6 +22,7 @@ import dev.tutti.cql.protocol.Wire;
 import dev.tutti.cql.statement.CompiledStatement;
 import dev.tutti.cql.statement.StatementCache;
 import dev.tutti.cql.statement.StatementId;
+import dev.tutti.cql.trace.TraceRecorder;
 import dev.tutti.cql.write.BatchPlan;
 import dev.tutti.cql.write.BatchType;
 import java.util.ArrayList;
@@ -59,9 +60,10 @@ final class StatementHandler {
         var context = new StatementContext(session, streamId, waitNanos);
         Planner planner;
         try {
-            context.getMemory().reserveBody(body.remaining());
-            if ((flags & Frame.TRACING_FLAG) != 0) {
-                context.addWarning("Tutti does not support tracing");
+            boolean isTraced = (flags & Frame.TRACING_FLAG) != 0;
+            context.getMemory().reserveBody(body.remaining() + (isTraced ? TraceRecorder.MAX_BYTES : 0));
+            if (isTraced) {
+                context.startTrace(opcode, session.getResponses().getRemoteAddress());
             }
             planner = switch (opcode) {
                 case Frame.EXECUTE -> decodeExecute(context, body);
@@ -99,7 +101,7 @@ final class StatementHandler {
         }
         byte[] @Nullable [] values = statement.bind(options.values(), options.valueNames());
         preparedIds.checkFields(id, statement, values, false);
-        execute(attempt, statement.plan(), values);
+        execute(attempt, statement.text(), statement.plan(), values);
     }
 
     private Planner decodeQuery(StatementContext context, ByteReader body) {
@@ -115,7 +117,7 @@ final class StatementHandler {
                 attempt,
                 text.length(),
                 () -> statements.bindSimple(text, keyspaceName, options.values(), options.valueNames()),
-                bound -> execute(attempt, bound.plan(), bound.values()));
+                bound -> execute(attempt, text, bound.plan(), bound.values()));
     }
 
     /** Runs a compilation, off the loop if its text is long, and then the continuation on the loop. */
@@ -130,10 +132,19 @@ final class StatementHandler {
         }
     }
 
-    private void execute(StatementAttempt attempt, Plan plan, byte[] @Nullable [] values) {
+    private void execute(StatementAttempt attempt, String text, Plan plan, byte[] @Nullable [] values) {
+        traceQuery(attempt, text, plan);
         begin(attempt, plan.getKind(), plan.getDescription());
         attempt.setValues(values);
         plan.execute(attempt);
+    }
+
+    /** A statement other than a read or write may hold a password, so its text is not kept. */
+    private static void traceQuery(StatementAttempt attempt, String text, Plan plan) {
+        TraceRecorder trace = attempt.getContext().getTrace();
+        if (trace != null && plan.getKind() != RequestKind.OTHER) {
+            trace.recordQuery(text);
+        }
     }
 
     private void begin(StatementAttempt attempt, RequestKind kind, String description) {
@@ -147,6 +158,7 @@ final class StatementHandler {
         String text = Wire.readLongString(body);
         String keyspaceName = session.getKeyspaceName();
         return attempt -> compile(attempt, text.length(), () -> statements.prepare(text, keyspaceName), statement -> {
+            traceQuery(attempt, text, statement.plan());
             preparedIds.checkPrepare(statement);
             attempt.complete(ResultKind.PREPARED, output -> preparedIds.writePrepared(statement, output));
         });

@@ -12,6 +12,7 @@ import dev.tutti.cql.RequestObserver;
 import dev.tutti.cql.RequestObserver.RequestKind;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.ErrorCode;
+import dev.tutti.cql.trace.TraceStore;
 import dev.tutti.cql.types.TimeUuids;
 import dev.tutti.replication.request.DataService;
 import java.util.Map;
@@ -38,6 +39,7 @@ public final class CqlShard {
     private final ClusterService cluster;
     private final CqlSettings settings;
     private final WriteGate writeGate;
+    private final TraceStore traces;
     private final RequestObserver observer;
     private final Map<Plan, ResultEstimate> resultEstimates = new WeakHashMap<>();
     private final ConcurrencyLimit concurrencyLimit;
@@ -62,6 +64,7 @@ public final class CqlShard {
             DataService dataService,
             ClusterService cluster,
             CqlSettings settings,
+            TraceStore traces,
             RequestObserver observer) {
         this.index = index;
         this.loop = loop;
@@ -69,6 +72,7 @@ public final class CqlShard {
         this.cluster = cluster;
         this.settings = settings;
         writeGate = cluster.getSchemaChanges().createWriteGate(settings.toSchemaChangeSettings());
+        this.traces = traces;
         this.observer = observer;
         concurrencyLimit = new ConcurrencyLimit(
                 settings.maxInFlightRequestsPerShard(), loop.getClock().getMonotonicNanos());
@@ -83,7 +87,7 @@ public final class CqlShard {
         return loop;
     }
 
-    public DataService getDataService() {
+    DataService getDataService() {
         return dataService;
     }
 
@@ -104,6 +108,10 @@ public final class CqlShard {
 
     public CqlSettings getSettings() {
         return settings;
+    }
+
+    public TraceStore getTraces() {
+        return traces;
     }
 
     WriteGate getWriteGate() {

@@ -11,6 +11,7 @@ import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.ResponseWriter;
 import dev.tutti.cql.schema.Table;
 import dev.tutti.cql.system.RingView;
+import dev.tutti.cql.trace.Trace;
 import dev.tutti.cql.types.Values;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -224,6 +225,17 @@ public final class Session {
 
     public @Nullable String getRoleName() {
         return roleName;
+    }
+
+    Trace.@Nullable Owner getTraceOwner() {
+        return roleName == null ? null : new Trace.Owner(roleName, roleCreationEpoch);
+    }
+
+    /** A trace holds its statement's literals, so only its own role and a confirmed superuser may read it. */
+    public boolean mayReadTrace(Trace trace) {
+        return roleName == null
+                || Objects.equals(trace.owner(), getTraceOwner())
+                || (isSuperuser() && !shard.getCluster().isInMinority());
     }
 
     public boolean isSuperuser() {

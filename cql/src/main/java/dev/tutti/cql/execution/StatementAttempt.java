@@ -16,7 +16,10 @@ import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.cql.protocol.QueryOptions;
 import dev.tutti.cql.protocol.Wire;
+import dev.tutti.cql.trace.TraceRecorder;
+import dev.tutti.cql.trace.TracingDataService;
 import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.replication.request.DataService;
 import dev.tutti.replication.request.RequestFailure;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -72,6 +75,11 @@ public final class StatementAttempt {
 
     public CqlShard getShard() {
         return shard;
+    }
+
+    public DataService getDataService() {
+        TraceRecorder trace = context.getTrace();
+        return trace == null ? shard.getDataService() : new TracingDataService(shard.getDataService(), trace);
     }
 
     public QueryOptions getOptions() {
@@ -262,7 +270,7 @@ public final class StatementAttempt {
     /**
      * Only a peer can reveal that this machine was paused with its clocks, so the statement starts over after asking one.
      *
-     * @param maxLagMicros see {@link dev.tutti.replication.request.DataService#confirmClock}
+     * @param maxLagMicros see {@link DataService#confirmClock}
      */
     public void retryUnlessClockIsConfirmed(long maxLagMicros) {
         if (!context.hasPassedClockCheck()) {

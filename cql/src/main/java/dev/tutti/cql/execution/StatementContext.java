@@ -1,7 +1,9 @@
 package dev.tutti.cql.execution;
 
 import dev.tutti.cluster.schema.WriteGate;
+import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.runtime.Clock;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.cql.RequestObserver;
 import dev.tutti.cql.RequestObserver.RequestKind;
@@ -9,6 +11,7 @@ import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.cql.protocol.Frame;
 import dev.tutti.cql.protocol.QueryOptions;
+import dev.tutti.cql.trace.TraceRecorder;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +41,7 @@ public final class StatementContext {
     private int outdatedPlanCount;
     private boolean hasPassedClockCheck;
     private WriteGate.@Nullable Delayed lastDelay;
+    private @Nullable TraceRecorder trace;
 
     /** @param waitNanos the time that the request has spent at the {@link AdmissionGate} */
     public StatementContext(Session session, int streamId, long waitNanos) {
@@ -47,6 +51,30 @@ public final class StatementContext {
         arrivalNanos = startNanos - waitNanos;
         memory = new StatementMemory(session);
         session.addInFlightCount(1);
+    }
+
+    /** Traces the request from here on. Reserve {@link TraceRecorder#MAX_BYTES} first. */
+    public void startTrace(int opcode, String clientAddress) {
+        CqlShard shard = session.getShard();
+        if (!shard.getCluster().getMetadata().isEnabled(ClusterFeature.QUERY_TRACING)) {
+            addWarning("The request is not traced until every node has been upgraded");
+            return;
+        }
+        Clock clock = shard.getLoop().getClock();
+        trace = new TraceRecorder(
+                shard.getTraces(),
+                clock,
+                shard.generateTimeUuid(clock.getWallMicros()),
+                session.getTraceOwner(),
+                clientAddress,
+                opcode,
+                arrivalNanos);
+        trace.recordEvent("Admitted the request");
+    }
+
+    /** Returns null unless the request is traced. */
+    public @Nullable TraceRecorder getTrace() {
+        return trace;
     }
 
     public void setOptions(QueryOptions newOptions) {
@@ -62,6 +90,9 @@ public final class StatementContext {
         kind = newKind;
         description = newDescription;
         session.noteRequest(newKind);
+        if (trace != null) {
+            trace.recordEvent("Executing " + newDescription);
+        }
     }
 
     /** Records an access for the report of a slow request. A range scan passes {@link RequestObserver#NO_TOKEN}. */
@@ -111,7 +142,7 @@ public final class StatementContext {
     /** Responds with the error that failure denotes. Once an attempt exists, use {@link StatementAttempt#fail}. */
     public void refuse(Throwable failure) {
         CqlException error = toError(failure);
-        error.writeBody(session.getResponses().beginFrame(streamId, Frame.ERROR, List.of()));
+        error.writeBody(beginFrame(Frame.ERROR, List.of()));
         finish(error.getCode());
     }
 
@@ -126,12 +157,17 @@ public final class StatementContext {
 
     /** Starts the response and returns the buffer for the rest of its body. Call {@link #finish} in the same task. */
     ByteWriter beginResult(ResultKind resultKind) {
-        return session.getResponses()
-                .beginFrame(streamId, Frame.RESULT, warnings)
-                .writeInt(resultKind.ordinal() + 1);
+        return beginFrame(Frame.RESULT, warnings).writeInt(resultKind.ordinal() + 1);
+    }
+
+    private ByteWriter beginFrame(int opcode, List<String> frameWarnings) {
+        return session.getResponses().beginFrame(streamId, opcode, trace == null ? null : trace.getId(), frameWarnings);
     }
 
     void finish(@Nullable ErrorCode error) {
+        if (trace != null) {
+            trace.finish(options, error);
+        }
         session.getResponses().endFrame();
         session.addInFlightCount(-1);
         memory.release(false);

@@ -59,7 +59,7 @@ public final class StatementRunner {
 
     private static CompletableFuture<Void> confirmClock(StatementAttempt next, RequestTime time, long maxLagMicros) {
         var confirmation = new CompletableFuture<Void>();
-        next.getShard().getDataService().confirmClock(time, maxLagMicros, new RequestCallback<>() {
+        next.getDataService().confirmClock(time, maxLagMicros, new RequestCallback<>() {
             @Override
             public void onSuccess(Boolean isConfirmed) {
                 next.getContext().recordPassedClockCheck();

@@ -5,6 +5,7 @@ import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.bytes.MalformedDataException;
 import java.util.List;
+import java.util.UUID;
 import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
@@ -76,13 +77,16 @@ public final class FrameCodec {
     }
 
     /** Appends what precedes the message of a response, and returns the frameOffset for {@link #endResponse}. */
-    int beginResponse(ByteWriter output, int streamId, int opcode, List<String> warnings) {
+    int beginResponse(ByteWriter output, int streamId, int opcode, @Nullable UUID traceId, List<String> warnings) {
         int frameOffset = output.reserve(Frame.HEADER_LENGTH);
         byte[] array = output.array();
         array[frameOffset] = (byte) (RESPONSE_BIT | getVersion().getNumber());
-        array[frameOffset + Frame.FLAGS_OFFSET] = (byte) (warnings.isEmpty() ? 0 : Frame.WARNING_FLAG);
+        array[frameOffset + Frame.FLAGS_OFFSET] = (byte) ((traceId == null ? 0 : Frame.TRACING_FLAG) | (warnings.isEmpty() ? 0 : Frame.WARNING_FLAG));
         Bytes.putShort(array, frameOffset + Frame.STREAM_OFFSET, streamId);
         array[frameOffset + Frame.OPCODE_OFFSET] = (byte) opcode;
+        if (traceId != null) {
+            output.writeLong(traceId.getMostSignificantBits()).writeLong(traceId.getLeastSignificantBits());
+        }
         if (!warnings.isEmpty()) {
             Wire.writeStringList(output, warnings);
         }

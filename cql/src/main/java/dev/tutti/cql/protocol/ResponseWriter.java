@@ -3,8 +3,10 @@ package dev.tutti.cql.protocol;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.cql.ClientChannel;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Appends response frames to a connection's output. Confined to the connection's loop. */
 public final class ResponseWriter {
@@ -35,6 +37,10 @@ public final class ResponseWriter {
         return channel.waitUntilWritable();
     }
 
+    public String getRemoteAddress() {
+        return channel.getRemoteAddress();
+    }
+
     public boolean isClosed() {
         return isClosed;
     }
@@ -43,12 +49,12 @@ public final class ResponseWriter {
      * Starts a frame and returns the buffer for its body. Call {@link #endFrame} within the same task. A frame that an
      * exception left incomplete is replaced.
      */
-    public ByteWriter beginFrame(int streamId, int opcode, List<String> warnings) {
+    public ByteWriter beginFrame(int streamId, int opcode, @Nullable UUID traceId, List<String> warnings) {
         if (frameOffset != NO_FRAME) {
             output.truncate(frameOffset);
         }
         output = isClosed ? new ByteWriter() : channel.getOutput();
-        frameOffset = codec.beginResponse(output, streamId, opcode, warnings);
+        frameOffset = codec.beginResponse(output, streamId, opcode, traceId, warnings);
         return output;
     }
 
@@ -62,7 +68,7 @@ public final class ResponseWriter {
     }
 
     public void writeFrame(int streamId, int opcode, Consumer<ByteWriter> bodyWriter) {
-        bodyWriter.accept(beginFrame(streamId, opcode, List.of()));
+        bodyWriter.accept(beginFrame(streamId, opcode, null, List.of()));
         endFrame();
     }
 

@@ -39,7 +39,7 @@ public final class ReservingStore implements PartitionSource {
         this.attempt = attempt;
         this.sliceBytes = sliceBytes;
         memory = attempt.getResultMemory();
-        dataService = attempt.getShard().getDataService();
+        dataService = attempt.getDataService();
         isSerial = QueryOptions.isSerial(attempt.getOptions().consistencyCode());
         consistency = isSerial ? ConsistencyLevel.QUORUM : attempt.getConsistency();
     }

@@ -25,7 +25,10 @@ public final class SchemaCatalog {
 
     public SchemaCatalog(ClusterMetadata metadata, List<Table> systemTables) {
         this.metadata = metadata;
-        this.systemTables = systemTables;
+        // A user can have taken the name of a system keyspace before that was introduced.
+        this.systemTables = systemTables.stream()
+                .filter(table -> metadata.getKeyspace(table.getKeyspaceName()) == null)
+                .toList();
     }
 
     /** Returns a number that increases with every schema statement. */

@@ -9,8 +9,10 @@ import dev.tutti.cql.ddl.RoleStatements;
 import dev.tutti.cql.ddl.SchemaStatements;
 import dev.tutti.cql.ddl.TypeStatements;
 import dev.tutti.cql.execution.ColumnSpec;
+import dev.tutti.cql.execution.CqlShard;
 import dev.tutti.cql.execution.Plan;
 import dev.tutti.cql.execution.ResultKind;
+import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.parser.CqlLexer;
 import dev.tutti.cql.parser.CqlParser.AlterKeyspaceContext;
 import dev.tutti.cql.parser.CqlParser.AlterRoleContext;
@@ -40,8 +42,11 @@ import dev.tutti.cql.parser.Syntax;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.Wire;
 import dev.tutti.cql.read.SelectCompiler;
+import dev.tutti.cql.schema.PartitionSource;
 import dev.tutti.cql.schema.SchemaCatalog;
+import dev.tutti.cql.schema.Table;
 import dev.tutti.cql.system.SystemTables;
+import dev.tutti.cql.system.TraceSource;
 import dev.tutti.cql.term.Compilation;
 import dev.tutti.cql.term.Variables;
 import dev.tutti.cql.types.CqlType;
@@ -54,6 +59,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.jspecify.annotations.Nullable;
 
@@ -116,17 +122,20 @@ public final class StatementCompiler {
         }
     }
 
+    private CompletableFuture<PartitionSource> getSystemContent(Table table, StatementAttempt attempt) {
+        CqlShard shard = attempt.getShard();
+        if (table.getKeyspaceName().equals(TraceSource.KEYSPACE_NAME)) {
+            return CompletableFuture.completedFuture(new TraceSource(
+                    table, shard.getTraces(), attempt.getSession()::mayReadTrace, shard.getLoop(), shard.getSettings().clientPort()));
+        }
+        return systemTables.getContent(table, attempt.getSession().readRingView(table), shard.getLoop());
+    }
+
     private Plan createPlan(Compilation compilation, ParseTree statement) {
         var schema = new SchemaStatements(compilation);
         return switch (statement) {
             case SelectContext select ->
-                SelectCompiler.compile(
-                        compilation,
-                        select,
-                        (table, attempt) -> systemTables.getContent(
-                                table,
-                                attempt.getSession().readRingView(table),
-                                attempt.getShard().getLoop()));
+                SelectCompiler.compile(compilation, select, this::getSystemContent);
             case ModificationContext modification -> ModificationCompiler.compile(compilation, modification);
             case BatchContext batch -> BatchPlan.compile(compilation, batch);
             case UseContext use -> compileUse(compilation.getCatalog(), Syntax.getName(use.identifier()));

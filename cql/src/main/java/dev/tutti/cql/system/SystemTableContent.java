@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,12 +80,17 @@ final class SystemTableContent implements PartitionSource {
 
     @Override
     public void listPartitions(RangeScanCommand command, RequestCallback<PartitionPage> callback) {
+        callback.onSuccess(listKeys(command, partitions.keySet().stream()));
+    }
+
+    /** Returns those of sortedKeys that command selects, as its only page. */
+    static PartitionPage listKeys(RangeScanCommand command, Stream<PartitionKey> sortedKeys) {
         PartitionKey afterKey = command.afterKey();
-        List<ListedPartition> listed = (afterKey == null ? partitions : partitions.tailMap(afterKey, false))
-                .keySet().stream()
-                        .filter(key -> key.token() >= command.firstToken() && key.token() <= command.lastToken())
-                        .map(key -> new ListedPartition(key, null))
-                        .toList();
-        callback.onSuccess(new PartitionPage(listed, null));
+        List<ListedPartition> listed = sortedKeys
+                .filter(key -> afterKey == null || key.compareTo(afterKey) > 0)
+                .filter(key -> key.token() >= command.firstToken() && key.token() <= command.lastToken())
+                .map(key -> new ListedPartition(key, null))
+                .toList();
+        return new PartitionPage(listed, null);
     }
 }

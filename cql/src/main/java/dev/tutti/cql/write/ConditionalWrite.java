@@ -159,7 +159,7 @@ final class ConditionalWrite implements RequestCallback<byte[]> {
 
     /** The replica cannot tell that an expiry or a value comes from the clock of a machine that was paused. */
     private void confirmClockAndForward() {
-        attempt.getShard().getDataService().confirmClock(attempt.getTime(), Long.MAX_VALUE, new RequestCallback<>() {
+        attempt.getDataService().confirmClock(attempt.getTime(), Long.MAX_VALUE, new RequestCallback<>() {
             @Override
             public void onSuccess(Boolean isConfirmed) {
                 attempt.runUnlessEnded(ConditionalWrite.this::forward);
@@ -191,7 +191,7 @@ final class ConditionalWrite implements RequestCallback<byte[]> {
                 .getCluster()
                 .getEarliestArrivalNanos(attempt.getContext().getArrivalNanos());
         long ageNanos = attempt.getShard().getLoop().getClock().getMonotonicNanos() - arrivalNanos;
-        attempt.getShard().getDataService().forward(statement, ageNanos, this);
+        attempt.getDataService().forward(statement, ageNanos, this);
     }
 
     @Override

@@ -72,7 +72,7 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
     /** Returns the timestamp of the statements without USING TIMESTAMP: the client's, or else one from the node's clock. */
     long getDefaultTimestamp() {
         if (defaultTimestamp == QueryOptions.NO_TIMESTAMP) {
-            defaultTimestamp = attempt.getShard().getDataService().generateTimestamp(attempt.getTime());
+            defaultTimestamp = attempt.getDataService().generateTimestamp(attempt.getTime());
             hasGeneratedTimestamp = true;
         }
         return defaultTimestamp;
@@ -202,8 +202,7 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
             if (hasCounters) {
                 forwardCounterUpdate(mutation);
             } else {
-                attempt.getShard()
-                        .getDataService()
+                attempt.getDataService()
                         .write(mutation, attempt.getTime(), getClockDependency(), consistency, this);
             }
         }
@@ -216,7 +215,7 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
     private void forwardCounterUpdate(Mutation mutation) {
         ForwardedStatement statement = new CounterUpdate(consistency, mutation.rows())
                 .toStatement(mutation.key(), attempt.getPlannedMetadata().getEpoch());
-        attempt.getShard().getDataService().forward(statement, 0, new RequestCallback<>() {
+        attempt.getDataService().forward(statement, 0, new RequestCallback<>() {
             @Override
             public void onSuccess(byte[] result) {
                 WriteExecution.this.onSuccess(WriteAcknowledgement.DURABLE);

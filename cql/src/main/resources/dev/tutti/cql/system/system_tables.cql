@@ -89,3 +89,11 @@ CREATE TABLE system_auth.network_permissions (role text PRIMARY KEY, dcs frozen<
 CREATE TABLE system_schema.dropped_columns (
     keyspace_name text, table_name text, column_name text, dropped_time timestamp, kind text, type text,
     PRIMARY KEY (keyspace_name, table_name, column_name));
+
+CREATE TABLE system_traces.sessions (
+    session_id uuid PRIMARY KEY, client inet, command text, coordinator inet, coordinator_port int, duration int,
+    parameters frozen<map<text, text>>, request text, started_at timestamp);
+
+CREATE TABLE system_traces.events (
+    session_id uuid, event_id timeuuid, activity text, source inet, source_elapsed int, source_port int, thread text,
+    PRIMARY KEY (session_id, event_id));

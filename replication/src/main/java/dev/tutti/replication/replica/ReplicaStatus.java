@@ -48,6 +48,15 @@ public enum ReplicaStatus {
         return description;
     }
 
+    /** Returns a phrase that follows a replica's address in a trace. */
+    public String describeResponse() {
+        return switch (this) {
+            case SAME_HASH -> "has the same rows";
+            case CONFIRMED -> "answered with a summary from memory";
+            default -> description;
+        };
+    }
+
     public static ReplicaStatus readFrom(ByteReader input) {
         int code = input.readUnsignedByte();
         if (code >= VALUES.length) {

@@ -4,6 +4,7 @@ import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
+import org.jspecify.annotations.Nullable;
 
 /** Makes a linearizable read as a {@link ForwardedStatement.Kind#SERIAL_READ}, whose body is the command. */
 public final class SerialRead implements RequestCallback<byte[]> {
@@ -32,5 +33,10 @@ public final class SerialRead implements RequestCallback<byte[]> {
     @Override
     public void onFailure(RequestFailure failure) {
         callback.onFailure(failure);
+    }
+
+    @Override
+    public @Nullable RequestTrace getTrace() {
+        return callback.getTrace();
     }
 }

@@ -1,9 +1,11 @@
 package dev.tutti.simulator.statement;
 
+import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.cql.Authenticator;
 import dev.tutti.cql.CqlService;
 import dev.tutti.cql.CqlSettings;
+import dev.tutti.cql.trace.TraceStore;
 import dev.tutti.replication.request.DataService;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
@@ -85,6 +87,7 @@ public final class FrontEnds {
                         .mapToObj(shard -> decorator.apply(node.getProcess().getLoop(shard), dataServices.get(shard)))
                         .toList(),
                 node.getDataNode()::estimateTableSizes,
+ new TraceStore(node.getDataNode().getCluster(), node.getProcess().getLoop(Endpoint.CONTROL_SHARD), node.getDataNode().getControlRpc()),
                 new PlainAuthenticator(),
                 (_, _, _, _, _, _) -> {});
     }

@@ -3,10 +3,12 @@ package dev.tutti.replication.request.attempt;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
+import dev.tutti.replication.request.RequestTrace;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts expensive requests in order, while the weight of the running ones is below a limit. A burst of them then waits
@@ -89,6 +91,11 @@ public final class AdmissionQueue<T> {
         public void onFailure(RequestFailure failure) {
             release();
             callback.onFailure(failure);
+        }
+
+        @Override
+        public @Nullable RequestTrace getTrace() {
+            return callback.getTrace();
         }
 
         private void release() {

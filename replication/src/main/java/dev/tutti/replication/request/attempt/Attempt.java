@@ -77,7 +77,9 @@ public abstract class Attempt extends QuorumTracker implements ReplicaResponder 
 
     protected final void receive(int slot, ReplicaStatus status, long detail, ReadResult result) {
         if (isAwaiting(slot)) {
-
+            if (request.trace != null) {
+                request.trace.recordEvent("Replica " + route.peers[slot].endpoint.address() + " " + status.describeResponse());
+            }
             handleResponse(slot, status, detail, result);
         }
     }
@@ -129,6 +131,9 @@ public abstract class Attempt extends QuorumTracker implements ReplicaResponder 
     protected final boolean sendMessage(int slot, MessageType type) {
         boolean isSent = context.shard.transport().send(route.peers[slot].endpoint, type, context.message);
         context.message.clear();
+        if (isSent && request.trace != null) {
+            request.trace.recordEvent("Sent " + type + " to " + route.peers[slot].endpoint.address());
+        }
         return isSent;
     }
 

@@ -11,6 +11,7 @@ import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
+import dev.tutti.replication.request.RequestTrace;
 import dev.tutti.replication.request.clock.PauseGuard;
 import dev.tutti.replication.request.routing.Route;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,8 @@ public abstract class CoordinatedRequest<T> {
     /** Whether a remote replica has answered whose clock could not check wallOriginMicros. */
     protected boolean hasAnswerWithoutTime;
 
+    final @Nullable RequestTrace trace;
+
     private final PartitionKey key;
     private final long startNanos;
     private int attemptCount;
@@ -59,6 +62,7 @@ public abstract class CoordinatedRequest<T> {
         this.wallOriginMicros = wallOriginMicros;
         this.consistency = consistency;
         this.callback = callback;
+        trace = callback.getTrace();
         range = Tokens.getRange(key.token(), context.shard.metadata().get().getRangeCount());
         startNanos = context.shard.getMonotonicNanos();
     }

@@ -9,6 +9,7 @@ import dev.tutti.replication.request.PartitionPage;
 import dev.tutti.replication.request.RangeScanCommand;
 import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
+import dev.tutti.replication.request.RequestTrace;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +87,11 @@ public record ExpiryGuard(long minSeconds, long nowSeconds, long maxSeconds) {
         @Override
         public void onFailure(RequestFailure failure) {
             callback.onFailure(failure);
+        }
+
+        @Override
+        public @Nullable RequestTrace getTrace() {
+            return callback.getTrace();
         }
     }
 }

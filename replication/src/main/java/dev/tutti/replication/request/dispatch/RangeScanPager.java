@@ -15,6 +15,7 @@ import dev.tutti.replication.request.PartitionPage;
 import dev.tutti.replication.request.RangeScanCommand;
 import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
+import dev.tutti.replication.request.RequestTrace;
 import dev.tutti.replication.request.attempt.CoordinatorContext;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -256,6 +257,11 @@ final class RangeScanPager {
             failure = newFailure;
             stopKey = afterKey;
             countResponse();
+        }
+
+        @Override
+        public @Nullable RequestTrace getTrace() {
+            return callback.getTrace();
         }
 
         /** A replica refuses all ranges because of one. Being unresponsive affects them all alike. */

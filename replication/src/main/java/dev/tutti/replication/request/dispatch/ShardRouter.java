@@ -21,6 +21,7 @@ import dev.tutti.replication.request.ReplicaBinding;
 import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
 import dev.tutti.replication.request.RequestSettings;
+import dev.tutti.replication.request.RequestTrace;
 import dev.tutti.replication.request.WriteAcknowledgement;
 import dev.tutti.replication.request.attempt.AdmissionQueue;
 import dev.tutti.replication.request.attempt.CoordinatorContext;
@@ -202,6 +203,11 @@ public final class ShardRouter implements DataService {
         @Override
         public void onFailure(RequestFailure failure) {
             inbound.execute(() -> callback.onFailure(failure));
+        }
+
+        @Override
+        public @Nullable RequestTrace getTrace() {
+            return callback.getTrace();
         }
     }
 }

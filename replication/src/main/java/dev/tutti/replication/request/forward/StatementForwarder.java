@@ -18,6 +18,7 @@ import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.ForwardedStatement;
 import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
+import dev.tutti.replication.request.RequestTrace;
 import dev.tutti.replication.request.attempt.CoordinatorContext;
 import dev.tutti.replication.request.attempt.SequenceTable;
 import dev.tutti.replication.request.routing.CoordinatorPeer;
@@ -212,6 +213,10 @@ public final class StatementForwarder {
                 return;
             }
             target = route.peers[slot].endpoint;
+            RequestTrace trace = callback.getTrace();
+            if (trace != null) {
+                trace.recordEvent("Replica " + target.address() + " is chosen to execute it" + lastRefusal);
+            }
             if (slot == route.localSlot) {
                 localServer.execute(statement, deadlineMicros, this);
             } else {
