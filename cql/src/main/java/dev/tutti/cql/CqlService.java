@@ -19,7 +19,8 @@ public interface CqlService {
             TraceStore traces,
             Authenticator authenticator,
             RequestObserver observer) {
-        return new NodeCqlService(settings, cluster, shardLoops, dataServices, tableSizes, traces, authenticator, observer);
+        return new NodeCqlService(
+                settings, cluster, shardLoops, dataServices, tableSizes, traces, authenticator, observer);
     }
 
     /**

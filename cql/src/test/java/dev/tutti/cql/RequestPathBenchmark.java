@@ -57,7 +57,7 @@ final class RequestPathBenchmark implements DataService, ClientChannel {
                         List.of(loop),
                         List.of(this),
                         CompletableFuture::new,
- node.traces,
+                        node.traces,
                         node,
                         (_, _, _, _, _, _) -> {})
                 .openConnection(0, this);

@@ -113,8 +113,8 @@ final class StatementRunnerTest {
 
     /** Returns the statement's only response, after which it must hold nothing. */
     private Message runStatement(Planner planner) {
-        var shard =
-                new CqlShard(0, 1, node.loop, node.data, node.cluster, CqlSettings.DEFAULTS, node.traces, (_, _, _, _, _, _) -> {});
+        var shard = new CqlShard(
+                0, 1, node.loop, node.data, node.cluster, CqlSettings.DEFAULTS, node.traces, (_, _, _, _, _, _) -> {});
         var session = new Session(shard, new ResponseWriter(client, new FrameCodec()));
         node.loop.execute(() -> {
             var context = new StatementContext(session, 1, 0);

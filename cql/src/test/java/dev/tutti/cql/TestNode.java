@@ -94,7 +94,7 @@ final class TestNode implements Authenticator {
                 List.of(loop),
                 List.of(data),
                 () -> CompletableFuture.completedFuture(List.of()),
- traces,
+                traces,
                 this,
                 (_, kind, error, _, description, _) -> observations.add(kind + " " + error + " " + description));
     }

@@ -65,7 +65,8 @@ class TracingTest {
                 .mapToObj(String::valueOf)
                 .collect(Collectors.joining(", ", "SELECT * FROM t WHERE k IN (", ")"));
 
-        List<UUID> ids = IntStream.range(0, 300).mapToObj(_ -> runTraced(client, select)).toList();
+        List<UUID> ids =
+                IntStream.range(0, 300).mapToObj(_ -> runTraced(client, select)).toList();
 
         assertThat(selectActivities(client, ids.getFirst())).isEmpty();
         assertThat(selectActivities(client, ids.getLast()))
@@ -114,7 +115,8 @@ class TracingTest {
 
     @Test
     void warnsInsteadOfTracingDuringAnUpgrade() {
-        TestClient upgrading = new TestNode(CqlSettings.DEFAULTS, SimulatedProcess.DEFAULT_MEMORY_BUDGET_BYTES, 4).connect();
+        TestClient upgrading =
+                new TestNode(CqlSettings.DEFAULTS, SimulatedProcess.DEFAULT_MEMORY_BUDGET_BYTES, 4).connect();
 
         Frame response = upgrading.callTraced(new Query("SELECT key FROM system.local"));
 
@@ -124,9 +126,12 @@ class TracingTest {
 
     @Test
     void keepsAUserKeyspaceThatHasTheNameOfTheTraces() {
-        node.applyChange(new SchemaChange.CreateKeyspace("system_traces", new Replication(Replication.Strategy.SIMPLE, 1)));
+        node.applyChange(
+                new SchemaChange.CreateKeyspace("system_traces", new Replication(Replication.Strategy.SIMPLE, 1)));
 
-        client.run("CREATE TABLE system_traces.sessions (k int PRIMARY KEY)", "INSERT INTO system_traces.sessions (k) VALUES (1)");
+        client.run(
+                "CREATE TABLE system_traces.sessions (k int PRIMARY KEY)",
+                "INSERT INTO system_traces.sessions (k) VALUES (1)");
 
         assertThat(client.select("SELECT * FROM system_traces.sessions")).containsExactly("1");
     }

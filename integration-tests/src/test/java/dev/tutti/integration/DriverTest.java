@@ -117,8 +117,10 @@ class DriverTest {
                     .filter(node -> "rack1".equals(node.getRack()))
                     .findFirst()
                     .orElseThrow();
-            UUID lostTraceId = session.execute(select.bind(1).setNode(contactPoint).setTracing(true))
-                    .getExecutionInfo().getTracingId();
+            UUID lostTraceId = session.execute(
+                            select.bind(1).setNode(contactPoint).setTracing(true))
+                    .getExecutionInfo()
+                    .getTracingId();
             cluster.killNodes(1);
             TestCluster.awaitCondition("the driver sees the node down")
                     .until(() -> contactPoint.getState() == NodeState.DOWN);
@@ -233,16 +235,20 @@ class DriverTest {
 
     /** Every node returns the trace, which names every replica. */
     private static void checkTrace(CqlSession session, BoundStatement select) {
-        ExecutionInfo execution = session.execute(select.setConsistencyLevel(ConsistencyLevel.ALL).setTracing(true))
+        ExecutionInfo execution = session.execute(
+                        select.setConsistencyLevel(ConsistencyLevel.ALL).setTracing(true))
                 .getExecutionInfo();
 
         QueryTrace trace = execution.getQueryTrace();
 
-        assertThat(trace.getCoordinatorAddress()).isEqualTo(execution.getCoordinator().getBroadcastRpcAddress().orElseThrow());
+        assertThat(trace.getCoordinatorAddress())
+                .isEqualTo(execution.getCoordinator().getBroadcastRpcAddress().orElseThrow());
         for (Node node : session.getMetadata().getNodes().values()) {
-            String address = node.getBroadcastRpcAddress().orElseThrow().getAddress().getHostAddress();
+            String address =
+                    node.getBroadcastRpcAddress().orElseThrow().getAddress().getHostAddress();
             assertThat(trace.getEvents()).anyMatch(event -> event.getActivity().startsWith("Replica " + address + " "));
-            assertThat(session.execute(SimpleStatement.newInstance(SELECT_TRACE, trace.getTracingId()).setNode(node)))
+            assertThat(session.execute(SimpleStatement.newInstance(SELECT_TRACE, trace.getTracingId())
+                            .setNode(node)))
                     .extracting(row -> row.getInt("duration"))
                     .containsExactly(trace.getDurationMicros());
         }

@@ -60,7 +60,8 @@ class ShellTest {
                 TRACING ON;
                 SELECT * FROM test.traced WHERE id = 1;
                 TRACING OFF""")
-                .assertSuccess("Tracing is on.", "Executing SELECT test.traced", "Sending the result", "Tracing is off.");
+                .assertSuccess(
+                        "Tracing is on.", "Executing SELECT test.traced", "Sending the result", "Tracing is off.");
     }
 
     @Test

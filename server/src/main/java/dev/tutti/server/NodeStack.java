@@ -156,7 +156,7 @@ public final class NodeStack implements AutoCloseable {
                 threads.getShardLoops(),
                 requestMonitor.getSamplingDataServices(),
                 dataNode::estimateTableSizes,
- new TraceStore(dataNode.getCluster(), getControlLoop(), dataNode.getControlRpc()),
+                new TraceStore(dataNode.getCluster(), getControlLoop(), dataNode.getControlRpc()),
                 authenticator,
                 requestMonitor);
         return new Services(dataNode, requestMonitor, cql);

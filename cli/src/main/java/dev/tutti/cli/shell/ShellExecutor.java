@@ -187,12 +187,17 @@ final class ShellExecutor {
             QueryTrace trace = execution.getQueryTrace();
             output.printf(
                     "Trace %s: %d microseconds on %s%n",
-                    trace.getTracingId(), trace.getDurationMicros(), trace.getCoordinatorAddress().getHostString());
+                    trace.getTracingId(),
+                    trace.getDurationMicros(),
+                    trace.getCoordinatorAddress().getHostString());
             var table = new TextTable(List.of("microseconds", "activity"));
-            trace.getEvents().forEach(event -> table.addRow(event.getSourceElapsedMicros(), String.valueOf(event.getActivity())));
+            trace.getEvents()
+                    .forEach(
+                            event -> table.addRow(event.getSourceElapsedMicros(), String.valueOf(event.getActivity())));
             table.print(output);
         } catch (DriverException | IllegalStateException e) {
-            errorOutput.println("Warning: cannot read trace " + execution.getTracingId() + ": " + Errors.describeError(e));
+            errorOutput.println(
+                    "Warning: cannot read trace " + execution.getTracingId() + ": " + Errors.describeError(e));
         }
     }
 

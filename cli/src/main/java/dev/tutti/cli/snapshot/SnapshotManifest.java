@@ -70,15 +70,22 @@ record SnapshotManifest(
         }
         root.putIfAbsent("keyspaceNames", root.arrayNode());
         root.putIfAbsent("savesRoles", root.booleanNode(true));
-        for (JsonNode table : root.findParents("columns")) {
+        for (JsonNode table : findRecords(root, "columns")) {
             ((ObjectNode) table).putIfAbsent("columnDrops", root.arrayNode());
             ((ObjectNode) table).putIfAbsent("timestampFloorMicros", root.numberNode(Long.MIN_VALUE));
         }
-        root.findParents("replication")
+        findRecords(root, "replication")
                 .forEach(keyspace -> ((ObjectNode) keyspace).putIfAbsent("types", root.arrayNode()));
-        root.findParents("gcGraceSeconds")
+        findRecords(root, "gcGraceSeconds")
                 .forEach(options -> ((ObjectNode) options).putIfAbsent("isInImportMode", root.booleanNode(false)));
         return AdminJson.decode(AdminJson.encode(root), type);
+    }
+
+    /** Returns the objects that have the component. A tuning option's map of texts can have a key of any name. */
+    private static List<JsonNode> findRecords(ObjectNode root, String componentName) {
+        return root.findParents(componentName).stream()
+                .filter(parent -> !parent.get(componentName).isTextual())
+                .toList();
     }
 
     static boolean hasChecksum(Path file) throws IOException {

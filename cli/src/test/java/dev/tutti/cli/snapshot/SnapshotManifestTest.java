@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import net.jpountz.lz4.LZ4FrameOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,7 +69,9 @@ class SnapshotManifestTest {
                 "music",
                 "likes",
                 List.of(new ColumnMetadata(2, "id", ColumnKind.PARTITION_KEY, 0, "int", false)),
-                new TableOptions(10, 20, "naïve \"comment\""),
+                new TableOptions(10, 20, "naïve \"comment\"")
+                        .withTuningValues(
+                                Map.of("compaction", new TableOptions.TuningValue(null, Map.of("columns", "x")))),
                 List.of(new ColumnDrop("track", 30, 30)),
                 40);
         var keyspace = new Keyspace("music", new Replication(Replication.Strategy.SIMPLE, 3), List.of());

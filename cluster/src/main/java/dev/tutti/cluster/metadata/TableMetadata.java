@@ -1,6 +1,7 @@
 package dev.tutti.cluster.metadata;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -37,7 +38,7 @@ public record TableMetadata(
             long wallMicros,
             long confirmedMicros,
 
-            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            @JsonProperty(required = false) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
             ColumnMetadata column) {
         public ColumnDrop(String name, long wallMicros, long confirmedMicros) {
             this(name, wallMicros, confirmedMicros, null);

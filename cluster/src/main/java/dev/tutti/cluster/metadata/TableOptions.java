@@ -1,6 +1,7 @@
 package dev.tutti.cluster.metadata;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Objects;
@@ -18,7 +19,9 @@ public record TableOptions(
         int defaultTtlSeconds,
         String comment,
         boolean isInImportMode,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, TuningValue> tuningValues) {
+
+        @JsonProperty(required = false) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        Map<String, TuningValue> tuningValues) {
     public static final TableOptions DEFAULT = new TableOptions(864_000, 0, "");
 
     /** @param entries those of a map; empty if the value is a constant */

@@ -233,7 +233,9 @@ public final class AdmissionGate {
     }
 
     private void refuse(Session session, int streamId, long waitNanos) {
-        session.getResponses().beginFrame(streamId, Frame.ERROR, null, List.of()).writeBytes(REFUSAL_BODY);
+        session.getResponses()
+                .beginFrame(streamId, Frame.ERROR, null, List.of())
+                .writeBytes(REFUSAL_BODY);
         session.getResponses().endFrame();
         shard.recordRefusal(waitNanos);
     }

@@ -81,7 +81,8 @@ public final class FrameCodec {
         int frameOffset = output.reserve(Frame.HEADER_LENGTH);
         byte[] array = output.array();
         array[frameOffset] = (byte) (RESPONSE_BIT | getVersion().getNumber());
-        array[frameOffset + Frame.FLAGS_OFFSET] = (byte) ((traceId == null ? 0 : Frame.TRACING_FLAG) | (warnings.isEmpty() ? 0 : Frame.WARNING_FLAG));
+        array[frameOffset + Frame.FLAGS_OFFSET] =
+                (byte) ((traceId == null ? 0 : Frame.TRACING_FLAG) | (warnings.isEmpty() ? 0 : Frame.WARNING_FLAG));
         Bytes.putShort(array, frameOffset + Frame.STREAM_OFFSET, streamId);
         array[frameOffset + Frame.OPCODE_OFFSET] = (byte) opcode;
         if (traceId != null) {

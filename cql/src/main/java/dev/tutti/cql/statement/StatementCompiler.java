@@ -126,7 +126,11 @@ public final class StatementCompiler {
         CqlShard shard = attempt.getShard();
         if (table.getKeyspaceName().equals(TraceSource.KEYSPACE_NAME)) {
             return CompletableFuture.completedFuture(new TraceSource(
-                    table, shard.getTraces(), attempt.getSession()::mayReadTrace, shard.getLoop(), shard.getSettings().clientPort()));
+                    table,
+                    shard.getTraces(),
+                    attempt.getSession()::mayReadTrace,
+                    shard.getLoop(),
+                    shard.getSettings().clientPort()));
         }
         return systemTables.getContent(table, attempt.getSession().readRingView(table), shard.getLoop());
     }
@@ -134,8 +138,7 @@ public final class StatementCompiler {
     private Plan createPlan(Compilation compilation, ParseTree statement) {
         var schema = new SchemaStatements(compilation);
         return switch (statement) {
-            case SelectContext select ->
-                SelectCompiler.compile(compilation, select, this::getSystemContent);
+            case SelectContext select -> SelectCompiler.compile(compilation, select, this::getSystemContent);
             case ModificationContext modification -> ModificationCompiler.compile(compilation, modification);
             case BatchContext batch -> BatchPlan.compile(compilation, batch);
             case UseContext use -> compileUse(compilation.getCatalog(), Syntax.getName(use.identifier()));

@@ -56,7 +56,9 @@ public record TraceSource(Table table, TraceStore traces, Predicate<Trace> visib
             @Override
             public void onSuccess(Optional<Trace> trace) {
                 var content = new SystemTableContent(table);
-                trace.filter(visibility).stream().flatMap(TraceSource.this::createRows).forEach(content::addRow);
+                trace.filter(visibility).stream()
+                        .flatMap(TraceSource.this::createRows)
+                        .forEach(content::addRow);
                 content.read(command, binding, callback);
             }
 

@@ -32,7 +32,12 @@ public record Trace(
 
     long estimateBytes() {
         return OVERHEAD_BYTES
-                + parameters.values().stream().mapToLong(value -> (long) Character.BYTES * value.length()).sum()
-                + events.stream().mapToLong(event -> EVENT_OVERHEAD_BYTES + event.activity().length()).sum();
+                + parameters.values().stream()
+                        .mapToLong(value -> (long) Character.BYTES * value.length())
+                        .sum()
+                + events.stream()
+                        .mapToLong(
+                                event -> EVENT_OVERHEAD_BYTES + event.activity().length())
+                        .sum();
     }
 }

@@ -81,7 +81,8 @@ public final class TraceRecorder implements RequestTrace {
         appendEvent(error == null ? "Sending the result" : "Sending the error " + error);
         if (opcode != Frame.PREPARE) {
             parameters.put("consistency_level", QueryOptions.CONSISTENCY_NAMES.get(options.consistencyCode()));
-            parameters.put("serial_consistency_level", QueryOptions.CONSISTENCY_NAMES.get(options.serialConsistencyCode()));
+            parameters.put(
+                    "serial_consistency_level", QueryOptions.CONSISTENCY_NAMES.get(options.serialConsistencyCode()));
         }
         if (options.pageSize() > 0) {
             parameters.put("page_size", String.valueOf(options.pageSize()));
@@ -102,7 +103,9 @@ public final class TraceRecorder implements RequestTrace {
     private void appendEvent(String activity) {
         long elapsedMicros = TimeUnit.NANOSECONDS.toMicros(clock.getMonotonicNanos() - arrivalNanos);
         events.add(new Trace.Event(
-                activity, Math.clamp(elapsedMicros, 0, Integer.MAX_VALUE), Thread.currentThread().getName()));
+                activity,
+                Math.clamp(elapsedMicros, 0, Integer.MAX_VALUE),
+                Thread.currentThread().getName()));
     }
 
     private String describeRequest() {

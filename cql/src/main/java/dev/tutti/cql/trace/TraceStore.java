@@ -100,7 +100,9 @@ public final class TraceStore {
                             fetchPermits.release();
                             if (response == null) {
                                 callback.onFailure(new RequestFailure.Unavailable(
-                                        1, 0, "Only its coordinator " + address + " has the trace, and does not answer"));
+                                        1,
+                                        0,
+                                        "Only its coordinator " + address + " has the trace, and does not answer"));
                             } else {
                                 callback.onSuccess(Optional.ofNullable(response.trace()));
                             }

@@ -28,7 +28,8 @@ public record TracingDataService(DataService delegate, RequestTrace trace) imple
     @Override
     public void confirmClock(RequestTime time, long maxLagMicros, RequestCallback<Boolean> callback) {
         trace.recordEvent("Asking a peer to confirm the clock");
-        delegate.confirmClock(time, maxLagMicros, new TracingCallback<>(trace, callback, _ -> "The clock is confirmed"));
+        delegate.confirmClock(
+                time, maxLagMicros, new TracingCallback<>(trace, callback, _ -> "The clock is confirmed"));
     }
 
     @Override
@@ -60,17 +61,20 @@ public record TracingDataService(DataService delegate, RequestTrace trace) imple
                 command,
                 consistency,
                 binding,
-                new TracingCallback<>(trace, callback, result -> "Read " + result.rows().length + " bytes of" + target));
+                new TracingCallback<>(
+                        trace, callback, result -> "Read " + result.rows().length + " bytes of" + target));
     }
 
     @Override
     public void listPartitions(
             RangeScanCommand command, ConsistencyLevel consistency, RequestCallback<PartitionPage> callback) {
-        trace.recordEvent("Scanning the tokens " + command.firstToken() + " to " + command.lastToken() + " at " + consistency);
+        trace.recordEvent(
+                "Scanning the tokens " + command.firstToken() + " to " + command.lastToken() + " at " + consistency);
         delegate.listPartitions(
                 command,
                 consistency,
-                new TracingCallback<>(trace, callback, page -> "Scanned " + page.partitions().size() + " partitions"));
+                new TracingCallback<>(
+                        trace, callback, page -> "Scanned " + page.partitions().size() + " partitions"));
     }
 
     @Override
@@ -78,7 +82,9 @@ public record TracingDataService(DataService delegate, RequestTrace trace) imple
         String description = statement.kind() + " of token " + statement.key().token();
         trace.recordEvent("Forwarding a " + description);
         delegate.forward(
-                statement, ageNanos, new TracingCallback<>(trace, callback, _ -> "The " + description + " is executed"));
+                statement,
+                ageNanos,
+                new TracingCallback<>(trace, callback, _ -> "The " + description + " is executed"));
     }
 
     private record TracingCallback<T>(RequestTrace trace, RequestCallback<T> callback, Function<T, String> formatter)

@@ -202,8 +202,7 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
             if (hasCounters) {
                 forwardCounterUpdate(mutation);
             } else {
-                attempt.getDataService()
-                        .write(mutation, attempt.getTime(), getClockDependency(), consistency, this);
+                attempt.getDataService().write(mutation, attempt.getTime(), getClockDependency(), consistency, this);
             }
         }
         isSending = false;

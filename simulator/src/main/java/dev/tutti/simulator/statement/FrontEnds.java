@@ -87,7 +87,10 @@ public final class FrontEnds {
                         .mapToObj(shard -> decorator.apply(node.getProcess().getLoop(shard), dataServices.get(shard)))
                         .toList(),
                 node.getDataNode()::estimateTableSizes,
- new TraceStore(node.getDataNode().getCluster(), node.getProcess().getLoop(Endpoint.CONTROL_SHARD), node.getDataNode().getControlRpc()),
+                new TraceStore(
+                        node.getDataNode().getCluster(),
+                        node.getProcess().getLoop(Endpoint.CONTROL_SHARD),
+                        node.getDataNode().getControlRpc()),
                 new PlainAuthenticator(),
                 (_, _, _, _, _, _) -> {});
     }

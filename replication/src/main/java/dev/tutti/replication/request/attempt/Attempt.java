@@ -78,7 +78,8 @@ public abstract class Attempt extends QuorumTracker implements ReplicaResponder 
     protected final void receive(int slot, ReplicaStatus status, long detail, ReadResult result) {
         if (isAwaiting(slot)) {
             if (request.trace != null) {
-                request.trace.recordEvent("Replica " + route.peers[slot].endpoint.address() + " " + status.describeResponse());
+                request.trace.recordEvent(
+                        "Replica " + route.peers[slot].endpoint.address() + " " + status.describeResponse());
             }
             handleResponse(slot, status, detail, result);
         }
