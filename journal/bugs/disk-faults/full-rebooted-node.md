@@ -10,7 +10,15 @@
 That is the evidence that would have confirmed them, or rebuilt the one that lost data.
 `tutti status` names the full disk and the remedies.
 
-**What remains.** Two full replicas serve no QUORUM read until they get space, their ranges move, or `tutti trust-disk` runs. Neither can store what the third holds, and that may
-include writes that its disk acknowledged and lost. Reading all three replicas would be exact, but needs a further kind of read, and a repair onto unconfirmed copies. It was not tried.
+**Reads.** Two full replicas still served no QUORUM read. Neither can store what the third holds, and that may include writes that its disk acknowledged and lost.
+But a read needs the proof only for its own partition. So when too few replicas are ready and all are alive, the coordinator asks all of them, and
+an unconfirmed one answers that. The merge then has what the proof by all peers would have pulled. The replica must pass every other part of that proof:
+all peers have checked its log position and its watermark, the acceptors have confirmed its epoch, and its directory is no copy.
+Its acknowledgements count by then, so it also counts as a holder of the result, and joins read repairs.
 
-**Tests.** `FullDiskTest.movesRangesAwayFromRebootedNodeThatCannotPull`. `DiskProofKnownIssuesTest.readsAtQuorumAfterRebootOfTwoFullReplicas` shows what remains.
+**Rejected.** A status by which the replica offers such an answer would spare the second attempt of a read that is bound to fail. It needs a feature gate, whereas 052ba24f ignores the flag.
+
+**Cost.** Such a read takes a second round trip. A read that two replicas refuse for another reason is refused twice before it fails.
+As on any full disk, a read fails if it needs a repair that no second replica can store.
+
+**Tests.** `FullDiskTest.movesRangesAwayFromRebootedNodeThatCannotPull`, `ReadOfAllReplicasTest`.

@@ -32,8 +32,12 @@ public record ConvergenceStatus(
     /** Ranges of one keyspace that are not {@link ReadReadiness#READY} for the same reason. */
     public record UnreadyRanges(String keyspace, int rangeCount, String reason) {}
 
-    /** The ranges of one keyspace for which this shard does not count toward a quorum. */
-    public record UnavailableRanges(int keyspaceId, BitSet unreadable, BitSet unwritable) {}
+    /**
+     * The ranges of one keyspace for which this shard does not count toward a quorum.
+     *
+     * @param readableWithAllPeers those of unreadable for which it answers a read that all replicas answer
+     */
+    public record UnavailableRanges(int keyspaceId, BitSet unreadable, BitSet unwritable, BitSet readableWithAllPeers) {}
 
     /**
      * The progress of bootstraps and rebuilds, or of a catch-up, in one keyspace.

@@ -122,10 +122,11 @@ record StatusReporter(
     }
 
     private UnavailableRanges findUnavailableRanges(KeyspaceReplicas keyspace) {
-        var ranges = new UnavailableRanges(keyspace.keyspaceId, new BitSet(), new BitSet());
+        var ranges = new UnavailableRanges(keyspace.keyspaceId, new BitSet(), new BitSet(), new BitSet());
         for (RangeReplica replica : keyspace.getReplicas()) {
             ranges.unreadable().set(replica.range, !eligibility.canRead(replica));
-            ranges.unwritable().set(replica.range, !eligibility.canAcknowledge(keyspace.keyspaceId, replica.range));
+            ranges.readableWithAllPeers().set(replica.range, eligibility.canReadWithAllPeers(replica));
+ ranges.unwritable().set(replica.range, !eligibility.canAcknowledge(keyspace.keyspaceId, replica.range));
         }
         return ranges;
     }
@@ -171,6 +172,9 @@ record StatusReporter(
                 (replica.getLinks().isEmpty() ? "the only copy is lost, because " : "rebuilding, because ")
                         + replica.getRebuildCause();
         };
+        if (eligibility.canReadWithAllPeers(replica)) {
+            reason += "; they answer reads only together with all other replicas";
+        }
         if (eligibility.mayBeInObsoleteReplicaSet(replica)) {
             reason += "; the metadata acceptors have not confirmed the epoch";
         }

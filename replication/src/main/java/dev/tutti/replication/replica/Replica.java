@@ -289,6 +289,9 @@ public final class Replica {
 
         /** Only a request that is the coordinator's last resort says whether its consistency level is ONE. */
         private ReplicaStatus judgeUnconfirmedRead(int keyspaceId) {
+            if (request.hasFlag(ReplicaRead.NEEDS_ALL_REPLICAS) && eligibility.canReadWithAllPeers(keyspaceId, range)) {
+                return ReplicaStatus.OK;
+            }
             if (!eligibility.canReadAlone(keyspaceId, range)) {
                 return ReplicaStatus.NOT_READY;
             }

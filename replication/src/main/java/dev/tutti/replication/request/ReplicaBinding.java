@@ -35,6 +35,10 @@ public final class ReplicaBinding {
         return replicaMask != 0;
     }
 
+    public boolean hasAllReplicas(int allMask) {
+        return replicaMask == allMask;
+    }
+
     /** Starts an attempt of the first read, whose command has the visibility of all reads. */
     public void begin(TableMetadata table, long version, long watermark, ReadCommand command) {
         incarnationsBySlot.clear();
@@ -73,12 +77,13 @@ public final class ReplicaBinding {
     /**
      * Returns why a read after the first cannot be joined with it, or null.
      *
+     * @param policy that of the read's consistency level. An exclusion changes it without a new version.
      * @param availableMask the replicas that may answer the read, or that have
      * @param watermark the highest that they have reported
      */
     @Nullable
-    public String findViolation(@Nullable TableMetadata table, long version, int availableMask, long watermark) {
-        if (table == null || table.modificationEpoch() != tableEpoch || version != replicaSetVersion) {
+    public String findViolation(@Nullable TableMetadata table, long version, QuorumPolicy policy, int availableMask, long watermark) {
+        if (table == null || table.modificationEpoch() != tableEpoch || version != replicaSetVersion || !policy.isQuorum(replicaMask)) {
             return "the table or its replicas changed";
         }
         if ((replicaMask & ~availableMask) != 0 || hasIncarnationChanged) {

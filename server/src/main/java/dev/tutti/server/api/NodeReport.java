@@ -60,6 +60,10 @@ public record NodeReport(
             List<HotPartition> hotPartitions,
             @JsonProperty(required = false) @Nullable List<SlowRequest> slowRequests) {}
 
-    /** The ranges for which the node does not count toward a quorum, as by {@link java.util.BitSet#toByteArray}. */
-    public record UnavailableRanges(int keyspaceId, byte[] unreadable, byte[] unwritable) {}
+    /**
+     * The ranges for which the node does not count toward a quorum, as by {@link java.util.BitSet#toByteArray}.
+     *
+     * @param readableWithAllPeers those of unreadable for which it answers a read that all replicas answer; null from 052ba24f
+     */
+    public record UnavailableRanges(int keyspaceId, byte[] unreadable, byte[] unwritable, @JsonProperty(required = false) byte @Nullable [] readableWithAllPeers) {}
 }

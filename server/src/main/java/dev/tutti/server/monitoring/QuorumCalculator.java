@@ -1,5 +1,7 @@
 package dev.tutti.server.monitoring;
 
+import dev.tutti.core.bytes.Bytes;
+import java.util.Objects;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.ReplicaSet;
@@ -23,19 +25,24 @@ record QuorumCalculator(ClusterMetadata metadata, KeyspaceMetadata keyspace) {
     /** @param reportsByNodeId the nodes that are up */
     Availability computeAvailability(Map<Integer, NodeReport> reportsByNodeId) {
         var unreadable = new HashMap<Integer, BitSet>();
-        var unwritable = new HashMap<Integer, BitSet>();
+        var unreadableWithAllPeers = new HashMap<Integer, BitSet>();
+ var unwritable = new HashMap<Integer, BitSet>();
         reportsByNodeId.forEach((nodeId, report) -> {
             BitSet nodeUnreadable = unreadable.computeIfAbsent(nodeId, _ -> new BitSet());
-            BitSet nodeUnwritable = unwritable.computeIfAbsent(nodeId, _ -> new BitSet());
+            BitSet nodeUnreadableWithAllPeers = unreadableWithAllPeers.computeIfAbsent(nodeId, _ -> new BitSet());
+BitSet nodeUnwritable = unwritable.computeIfAbsent(nodeId, _ -> new BitSet());
             nodeUnwritable.set(0, metadata.getRangeCount(), report.hasUnwritableDisk());
             for (NodeReport.UnavailableRanges ranges : report.unavailableRanges()) {
                 if (ranges.keyspaceId() == keyspace.id()) {
                     nodeUnreadable.or(BitSet.valueOf(ranges.unreadable()));
+                    nodeUnreadableWithAllPeers.or(BitSet.valueOf(ranges.unreadable()));
+                    nodeUnreadableWithAllPeers.andNot(BitSet.valueOf(Objects.requireNonNullElse(ranges.readableWithAllPeers(), Bytes.EMPTY)));
                     nodeUnwritable.or(BitSet.valueOf(ranges.unwritable()));
                 }
             }
         });
         int[] spareForReads = countSpareReplicas(createExclusionTest(unreadable));
+        countReadsOfAllReplicas(spareForReads, createExclusionTest(unreadableWithAllPeers));
         int[] spareForWrites = countSpareReplicas(createExclusionTest(unwritable));
         return new Availability(
                 keyspace.name(),
@@ -67,6 +74,16 @@ record QuorumCalculator(ClusterMetadata metadata, KeyspaceMetadata keyspace) {
             }
         });
         return racks.stream().findFirst();
+    }
+
+    /** A range that all of its replicas answer together serves QUORUM reads, with no replica to spare. */
+    private void countReadsOfAllReplicas(int[] spareCounts, ReplicaTest test) {
+        int[] spareCountsWithAll = countSpareReplicas(test);
+        IntStream.range(0, spareCounts.length)
+                .filter(range -> spareCounts[range] < 0 && spareCountsWithAll[range] >= 0)
+                .filter(range -> IntStream.of(keyspace.replicaSets().get(range).members())
+                        .allMatch(nodeId -> test.counts(nodeId, range)))
+                .forEach(range -> spareCounts[range] = 0);
     }
 
     private static ReplicaTest createExclusionTest(Map<Integer, BitSet> rangesByNodeId) {

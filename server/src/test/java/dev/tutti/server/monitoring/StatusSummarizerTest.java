@@ -96,12 +96,26 @@ class StatusSummarizerTest {
         var ranges = new BitSet();
         ranges.set(0, TestReports.RANGE_COUNT / 4);
         var unavailable = new NodeReport.UnavailableRanges(
-                cluster.getKeyspaces().getFirst().id(), ranges.toByteArray(), new byte[0]);
+                cluster.getKeyspaces().getFirst().id(), ranges.toByteArray(), new byte[0], null);
         NodeReport restarted = createReport(ProcessState.SERVING, NO_TRAFFIC, List.of(unavailable), List.of());
 
         ClusterStatus status = summarize(cluster, node -> node.id() % 3 == 0 ? null : restarted);
 
         assertThat(status.keyspaces()).containsExactly(new ClusterStatus.Availability("zolt", 0.25, 0, -2));
+    }
+
+    @Test
+    void countsUnconfirmedReplicasOnlyWhileAllReplicasAreUp() {
+        var ranges = new BitSet();
+        ranges.set(0, TestReports.RANGE_COUNT);
+        var unavailable = new NodeReport.UnavailableRanges(
+                cluster.getKeyspaces().getFirst().id(), ranges.toByteArray(), new byte[0], ranges.toByteArray());
+        NodeReport restarted = createReport(ProcessState.SERVING, NO_TRAFFIC, List.of(unavailable), List.of());
+
+        assertThat(summarize(cluster, node -> node.id() % 3 == 0 ? IDLE : restarted).keyspaces())
+                .containsExactly(new ClusterStatus.Availability("zolt", 0, 0, 0));
+        assertThat(summarize(cluster, node -> node.id() % 3 == 0 ? null : restarted).keyspaces())
+                .containsExactly(new ClusterStatus.Availability("zolt", 1, 0, -2));
     }
 
     @Test

@@ -98,7 +98,7 @@ public final class PullResponder {
             if (coversKeyspace(scope) && link.isTokenUnchecked()) {
                 throw new TransferException(sender + " has yet to record this start");
             }
-            if (scope.purpose() == Purpose.READ_REPAIR && !shard.eligibility().canRead(link.replica)) {
+            if (scope.purpose() == Purpose.READ_REPAIR && !shard.eligibility().canJoinReadRepair(link.replica)) {
                 throw new TransferException("range=" + scope.ranges()[index] + " may have lost what a read saw in it");
             }
             links.add(link);

@@ -104,6 +104,29 @@ public record ReplicaEligibility(ReplicaTable table, RollbackDetector rollbacks)
     }
 
     /**
+     * Returns whether an unconfirmed replica may answer a read that all members answer. That read sees what the replica would
+     * pull to confirm its disk. Each peer has checked the disk and the watermark, so it has no atom that they have purged. Its
+     * acknowledgements count, so it also counts as a holder of the result.
+     */
+    public boolean canReadWithAllPeers(@Nullable RangeReplica replica) {
+        return replica != null
+                && replica.getState() == ReplicaState.UNCONFIRMED
+                && canAcknowledge(replica.keyspace.keyspaceId, replica.range)
+                && !rollbacks.mayHaveLostEpoch()
+                && replica.getLinks().stream()
+                        .allMatch(link -> link.peer.hasRecordedStart() && link.isReportedAs(SourceFlags.PULLABLE));
+    }
+
+    public boolean canReadWithAllPeers(int keyspaceId, int range) {
+        return canReadWithAllPeers(table.getReplica(keyspaceId, range));
+    }
+
+    /** Returns whether the replica may be the source or the target of a read repair. */
+    public boolean canJoinReadRepair(RangeReplica replica) {
+        return canRead(replica) || canReadWithAllPeers(replica);
+    }
+
+    /**
      * Returns whether the replica needs no excluded peer for a proof, once it has pulled the others. The original of a copied
      * directory may still run, so that needs all peers.
      */

@@ -1,5 +1,6 @@
 package dev.tutti.replication.request.read;
 
+import java.util.Objects;
 import static dev.tutti.replication.request.RequestFailure.NotCoordinating.UNTRUSTED_CLOCK;
 
 import dev.tutti.cluster.metadata.QuorumPolicy;
@@ -71,6 +72,11 @@ final class ReadRequest extends CoordinatedRequest<ReadResult> {
     private int undecidedCount;
     private boolean mayHashAtoms = true;
 
+    /** The failure of an attempt that too few replicas were ready for, once the read has turned to all replicas. */
+    private @Nullable RequestFailure readinessFailure;
+
+    private boolean needsAllReplicas;
+
     ReadRequest(
             ReadCoordinator reads,
             ReadCommand command,
@@ -96,6 +102,9 @@ final class ReadRequest extends CoordinatedRequest<ReadResult> {
         if (rangeScan != null && !context.routes.isOneGroup(table.keyspaceId(), rangeScan.ranges())) {
             return createFailure(route, "the listed ranges no longer share replicas");
         }
+        needsAllReplicas = binding != null && isBound
+                ? binding.hasAllReplicas(route.allMask)
+                : readinessFailure != null && aliveMask == route.allMask;
         // The watermark predates every answer, so each replica that answers has applied the tombstones it lets others
         // omit. A replica that is still bootstrapping may not have.
         long repairedHlcTime = route.isMoving ? Convergence.NO_WATERMARK : getWatermark(route);
@@ -125,7 +134,7 @@ final class ReadRequest extends CoordinatedRequest<ReadResult> {
         if (rangeScan == null
                 && route.getPolicy(consistency).getLimitingGroup(0).requiredCount() > 1) {
             // A binding relies on the very atoms that each of its replicas returns.
-            if (binding == null && context.shard.metadata().get().isEnabled(ClusterFeature.READ_CONFIRMATIONS)) {
+            if (binding == null && !needsAllReplicas && context.shard.metadata().get().isEnabled(ClusterFeature.READ_CONFIRMATIONS)) {
                 return new ConfirmingFetchAttempt(this, route, visible, aliveMask, nowNanos);
             }
             reads.recordOutcome(ConfirmationOutcome.INELIGIBLE);
@@ -157,10 +166,28 @@ final class ReadRequest extends CoordinatedRequest<ReadResult> {
         retry(createFailure(route, reason.description));
     }
 
-    /** Hashes only save work, so an attempt that they end does not count. */
+    /**
+     * Asks all replicas once, since those with unconfirmed disks answer such a read. If that cannot succeed either, the read
+     * ends with the first failure.
+     */
+    void retryWithAllReplicas(Route route, int aliveMask, RequestFailure failure) {
+        if (readinessFailure != null || isBound || aliveMask != route.allMask || (rangeScan != null && rangeScan.hasSeveralRanges())) {
+            fail(Objects.requireNonNullElse(readinessFailure, failure));
+            return;
+        }
+        readinessFailure = failure;
+        retry(failure);
+    }
+
+    /** Returns whether the current attempt's fetch needs an answer from every member of the replica set. */
+    boolean needsAllReplicas() {
+        return needsAllReplicas;
+    }
+
+    /** Hashes and partial quorums only save work, so an attempt that they end does not count. */
     @Override
     protected int getMaxAttemptCount() {
-        return super.getMaxAttemptCount() + (mayHashAtoms ? 0 : 1);
+        return super.getMaxAttemptCount() + (mayHashAtoms ? 0 : 1) + (readinessFailure == null ? 0 : 1);
     }
 
     private RequestFailure createFailure(Route route, String cause) {
@@ -170,6 +197,9 @@ final class ReadRequest extends CoordinatedRequest<ReadResult> {
 
     /** Returns which replicas must answer. */
     QuorumPolicy getFetchPolicy(Route route) {
+        if (needsAllReplicas) {
+            return new QuorumPolicy(new QuorumPolicy.Group(route.allMask, route.peers.length));
+        }
         return binding != null && isBound ? binding.createPolicy() : route.getPolicy(consistency);
     }
 
@@ -206,7 +236,7 @@ final class ReadRequest extends CoordinatedRequest<ReadResult> {
     private @Nullable RequestFailure checkBinding(ReplicaBinding activeBinding, Route route, int availableMask) {
         TableMetadata table =
                 context.shard.metadata().get().getTable(command.key().tableId());
-        String cause = activeBinding.findViolation(table, route.fence.version(), availableMask, getWatermark(route));
+        String cause = activeBinding.findViolation(table, route.fence.version(), route.getPolicy(consistency), availableMask, getWatermark(route));
         return cause == null ? null : createFailure(route, cause + " between two reads of a large partition");
     }
 

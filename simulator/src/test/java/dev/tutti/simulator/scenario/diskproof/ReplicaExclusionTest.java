@@ -1,5 +1,11 @@
 package dev.tutti.simulator.scenario.diskproof;
 
+import dev.tutti.core.data.RowSlice;
+import dev.tutti.core.data.ReadResult;
+import dev.tutti.core.data.ReadCommand;
+import dev.tutti.replication.request.RequestFailure;
+import dev.tutti.replication.request.ReplicaBinding;
+import java.util.function.Supplier;
 import static dev.tutti.replication.request.ConsistencyLevel.ALL;
 import static dev.tutti.replication.request.ConsistencyLevel.ONE;
 import static dev.tutti.replication.request.ConsistencyLevel.QUORUM;
@@ -312,6 +318,63 @@ class ReplicaExclusionTest {
         heldRepairs.forEach(network::deliver);
 
         assertThat(scenario.simulation.await(read)).isNull();
+    }
+
+    /** The read could return a write that only absent and restarted hold, and that no covering pull has seen. */
+    @Test
+    void failsBoundReadAfterExclusionOfOneOfItsReplicas() {
+        var binding = new ReplicaBinding();
+        var command = new ReadCommand(key, List.of(RowSlice.ALL), false, 10, 0);
+        Supplier<Object> read = () -> scenario.<ReadResult>callDataService(
+                restarted, (service, callback) -> service.read(command, QUORUM, binding, callback));
+        network.setDropFilter(dropRequestsTo(survivor));
+        assertThat(read.get()).isInstanceOf(ReadResult.class);
+        excludeRunningReplica();
+        reconnect(dropMethods("paxos.", absent).or(dropMethods("cluster.include", absent)).or(ROUNDS));
+        assertThat(getReplicaSet().hasExclusion()).isTrue();
+
+        assertThat(read.get()).isInstanceOf(RequestFailure.Failed.class);
+    }
+
+    @Test
+    void isNotCoveredWhileDiskIsTooFullForPulledRows() {
+        SimulatedDisk.Image image = restarted.getMachine().getDisk().createImage();
+        Predicate<Message> pulls = dropMethods("pull.open", survivor);
+        network.setDropFilter(pulls.or(dropRequestsTo(survivor)).or(message -> message.getRpcMethod().startsWith("hints.")));
+        assertThat(scenario.write(absent, QUORUM, key, scenario.createValue(0, 1))).isEqualTo(Outcome.ACKNOWLEDGED);
+        absent.getMachine().losePower();
+        scenario.simulation.runUntil(() -> survivor.getMetadata().getReplicaSet(getKeyspaceId(), range).hasExclusion());
+        survivor.getMachine().getDisk().setCapacityBytes(0);
+        scenario.simulation.runFor(Duration.ofSeconds(2));
+        network.setDropFilter(_ -> false);
+        scenario.simulation.runFor(SETTLING_TIME);
+        assertThat(scenario.getCopy(survivor, key)).isEmpty();
+
+        restoreImage(restarted, image);
+        survivor.getMachine().getDisk().clearFaults();
+
+        requireNoQuorumUntilAbsentReturns();
+    }
+
+    /** Survivor is covered, and cannot store the epoch that includes absent again. */
+    @Test
+    void isNotConfirmedByPeerWhoseFullDiskLacksInclusion() {
+        excludeRunningReplica();
+        SimulatedDisk.Image image = restarted.getMachine().getDisk().createImage();
+        survivor.getMachine().getDisk().setCapacityBytes(0);
+        scenario.simulation.runFor(Duration.ofSeconds(2));
+        reconnect(message -> message.getRpcMethod().startsWith("hints."));
+        scenario.simulation.runUntil(() -> !absent.getMetadata().getReplicaSet(getKeyspaceId(), range).hasExclusion());
+        assertThat(scenario.write(absent, QUORUM, key, scenario.createValue(0, 1))).isEqualTo(Outcome.ACKNOWLEDGED);
+        assertThat(survivor.getMetadata().getReplicaSet(getKeyspaceId(), range).hasExclusion()).isTrue();
+
+        absent.getMachine().losePower();
+        restoreImage(restarted, image);
+        scenario.simulation.runFor(SETTLING_TIME);
+        assertThat(scenario.simulation.await(new Client(cluster, survivor, 0).read(key, QUORUM))).isNull();
+        survivor.getMachine().getDisk().clearFaults();
+
+        requireNoQuorumUntilAbsentReturns();
     }
 
     @Test
