@@ -191,7 +191,7 @@
 - [A full node forgot a `TRUNCATE` beside an old disk](bugs/disk-faults/full-node-forgets-truncate.md)
 - [A full node could not confirm its disk after a reboot](bugs/disk-faults/full-rebooted-node.md)
 - [`trust-disk` left intact blocks hidden](bugs/disk-faults/intact-block-stays-hidden.md)
-- [Deleting a large partition freed nothing on a full disk](bugs/disk-faults/large-partition-full-disk.md)
+- [Deletes within a large partition freed no space on a full disk](bugs/disk-faults/large-partition-full-disk.md)
 - [A lowered factor kept a file with a corrupt trailer](bugs/disk-faults/lowered-factor-keeps-corrupt-trailer.md)
 - [Lowering the factor to 1 kept a corrupt copy](bugs/disk-faults/lowered-factor-keeps-damaged-copy.md)
 - [Quarantined files left no space for the rebuild](bugs/disk-faults/quarantine-blocks-rebuild.md)
@@ -203,6 +203,7 @@
 
 ## bugs/disk-proofs
 
+- [A large response kept reading from an excluded replica](bugs/disk-proofs/bound-read-of-excluded-replica.md)
 - [A copy of a node and its original formed two quorums](bugs/disk-proofs/copy-and-original-form-two-quorums.md)
 - [A copy of an acceptor voted beside its original](bugs/disk-proofs/copy-votes-beside-original.md)
 - [An acceptor with an old disk confirmed an exclusion to a damaged replica](bugs/disk-proofs/exclusion-confirmed-by-old-acceptor.md)

@@ -15,6 +15,7 @@ While it is incomplete, a file that came from it is replaced only through it.
 
 **Cost.** The pool takes 7 MiB and 1 MiB per shard, instead of 8 MiB. On a full disk, each replacement writes up to 1 MiB.
 
-**Still open.** A file above 1 MiB, such as the metadata of about 150 tables with 50 columns each, needs free space. The symptom is then the same.
+**Large files.** A file above 1 MiB, such as the metadata of about 150 tables with 50 columns each, still needed free space. The standby files now grow with the largest file that is replaced,
+to the next power of two from twice its size. So the metadata can double while the disk is full. Sizing the pool for the largest schema that is allowed would cost every node that space.
 
-**Tests.** `StandbyFilesTest.replacesGrowingFilesWithoutChangingTheSizeOfAny`. `StandbyFilesKnownIssuesTest.replacesFileThatOutgrowsStandbyFiles` is an expected failure.
+**Tests.** `StandbyFilesTest.replacesGrowingFilesWithoutChangingTheSizeOfAny` and `replacesFileThatOutgrowsInitialStandbyFiles`.

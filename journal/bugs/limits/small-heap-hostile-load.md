@@ -31,10 +31,16 @@ The shared parts of all pools have one lock. A write above 16 KiB always evicts 
 **Memtables under scans.** Each open scan still retained up to three flushed memtables. Reserving those would make ordinary transfers take turns on every heap. A flush now hands its
 files to the open scans, which release the memtable and continue there at their next partition. That costs a scan further block reads, and keeps those files on the disk until it ends.
 
-**Still open.** This is no proof of a bound. Messages between nodes are limited per connection. A scan retains what the memtable had of its current table and range until it leaves
-its partition, which for one hot partition can be the whole memtable. It also keeps a memtable if a discard deletes one of the flushed files at once.
+**Hot ranges.** A scan retains what the memtable had of its current table and range until it leaves its partition, which for one hot partition can be the whole memtable.
+It now reserves its largest range of 4 MiB or more. Ordinary ranges hold some hundred KiB, so only the transfers of a hot one take turns.
 
-**Tests.** `OverdraftLimiterTest`, `ScanAcrossFlushTest`, `LargeValueRetentionTest` and `LargeReadTest.stopsWaitingForMergeMemoryAtTheTimeout`. `StorageKnownIssuesTest.reservesMemtableThatScanRetains` is an expected failure.
+**Messages between nodes** were limited per connection only. A frame above 1 MiB now reserves from `PEER_INPUT` before its buffer is allocated, and its socket is not read until then.
+The pool comes on top of the others, since this memory was in use before. A holder whose peer sends nothing for the failure timeout is closed, and a waiter sends heartbeats.
+Reserving in `REQUEST` was rejected, because a stalled peer would block the clients' large writes. A forced reservation would bound nothing. Neither change was run under `bench hostile`.
+
+**Not a proof of a bound.** A range can grow after a scan has reserved. A scan also keeps a memtable if a discard deletes one of the flushed files at once.
+
+**Tests.** `OverdraftLimiterTest`, `ScanAcrossFlushTest`, `LargeValueRetentionTest` and `LargeReadTest.stopsWaitingForMergeMemoryAtTheTimeout`. `InternodeNetworkTest.reservesLargeMessageFromPeer` and the two after it.
 
 ## Earlier attempts to show it
 

@@ -65,6 +65,7 @@ final class InMemoryDataService implements DataService {
     private Function<PartitionKey, Optional<RequestFailure>> failures = _ -> Optional.empty();
     private Runnable readListener = () -> {};
     private long fixedDelayNanos;
+    private int rangeScanCount;
     private Duration lastForwardedAge = Duration.ZERO;
     private final Map<ReplicaBinding, Integer> replicasByBinding = new HashMap<>();
 
@@ -334,6 +335,7 @@ final class InMemoryDataService implements DataService {
     @Override
     public void listPartitions(
             RangeScanCommand command, ConsistencyLevel consistency, RequestCallback<PartitionPage> callback) {
+        rangeScanCount++;
         var start = new PartitionKey(command.tableId(), command.firstToken(), Bytes.EMPTY);
         int limit = 1 + loop.getRandom().nextInt(Math.min(command.rowLimit(), 1_000));
         respond(start, callback, () -> {
@@ -348,6 +350,10 @@ final class InMemoryDataService implements DataService {
                     .toList();
             return new PartitionPage(listed, keys.size() < limit ? null : command.resumeAfter(keys.getLast()));
         });
+    }
+
+    int getRangeScanCount() {
+        return rangeScanCount;
     }
 
     private <T> void respond(PartitionKey key, RequestCallback<T> callback, Supplier<T> operation) {

@@ -131,6 +131,15 @@ class PagingTest {
     }
 
     @Test
+    void passesDeletedPartitionsInFewRangeScans() {
+        client.run("DELETE FROM t WHERE k IN (" + joinRange(0, 8_000) + ")");
+
+        assertThat(client.select("SELECT k FROM t LIMIT 1")).isEmpty();
+
+        assertThat(node.data.getRangeScanCount()).isLessThan(80);
+    }
+
+    @Test
     void fillsLimitBeyondMoreTombstonesThanOneReadExamines() {
         insertRows(1, 10_000, "");
         client.run("DELETE FROM t WHERE k = 1 AND c < 9998");

@@ -72,6 +72,25 @@ class FullDiskRecoveryTest {
         assertThat(fixture.scanAll().get(KEY)).isEqualTo(new RowMerger().mergeRowLists(expectedRows));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {600, 1_500})
+    void freesSpaceOfDeletesWithinLargePartitionOnFullDisk(int deletedRowCount) {
+        fixture.writeFile(IntStream.range(0, ROW_COUNT)
+                .mapToObj(row -> createInsert(KEY, row, 10, createValue()))
+                .toList());
+        fixture.await(fixture.engine.compact());
+        fixture.simulation.runFor(Duration.ofSeconds(30));
+        // The free space falls slowly, as under this node's own writes.
+        for (long freeBytes = 8 << 20; !fixture.engine.isDiskFull(); freeBytes -= 128 << 10) {
+            fillDisk(freeBytes);
+        }
+
+        fixture.write(createDelete(KEY, RowKeys.createRangeTombstoneKey(createSlice(0, deletedRowCount)), 20));
+        fixture.simulation.runFor(Duration.ofMinutes(1));
+
+        assertThat(fixture.engine.isDiskFull()).as("the disk is full").isFalse();
+    }
+
     @Test
     void admitsDeletesAfterOtherProgramFillsDiskWhileMemtableHoldsWrites() {
         writePartitions(TABLE_ID, 600);

@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RowKeys;
+import dev.tutti.core.data.Tokens;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.stream.IntStream;
@@ -26,6 +28,24 @@ class ScanAcrossFlushTest {
     private final List<PartitionKey> keys = IntStream.range(0, PARTITION_COUNT)
             .mapToObj(TestMutations::createKey)
             .toList();
+
+    @Test
+    void reservesMemtableRangeThatScanRetains() throws StorageException {
+        IntStream.range(0, 64)
+                .forEach(row -> fixture.write(createInsert(keys.getFirst(), row, 10, new byte[64 << 10])));
+        var otherRanges = (BitSet) ALL_RANGES.clone();
+        otherRanges.clear(Tokens.getRange(keys.getFirst().token(), EngineFixture.RANGE_COUNT));
+
+        try (PartitionScanner scanner = fixture.engine.openScanner(ALL_ATOMS);
+                PartitionScanner otherScanner = fixture.engine.openScanner(
+                        new ScanRequest(null, otherRanges, ScanRequest.ALL_HLC_TIMES, null))) {
+            scanner.nextPartition();
+            fixture.await(fixture.engine.flush());
+
+            assertThat(scanner.estimateMemoryBytes()).isGreaterThan(4 << 20);
+            assertThat(otherScanner.estimateMemoryBytes()).isLessThan(512 << 10);
+        }
+    }
 
     @Test
     void releasesFlushedMemtable() throws StorageException {

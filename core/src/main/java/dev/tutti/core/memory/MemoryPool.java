@@ -8,6 +8,8 @@ package dev.tutti.core.memory;
 public enum MemoryPool {
     /** Incomplete frames of connections that have not logged in. It is never waited for. */
     LOGIN(1, Integer.MAX_VALUE),
+    /** Large frames from other nodes, until their handlers return. No holder waits for anything but its peer. */
+    PEER_INPUT(20, 0),
     /** Statements, from their first byte to their response, and the mutations made from them. */
     REQUEST(25, 8 << 10),
     /** The answers that a coordinator has asked for, and the responses made from them. */
@@ -35,7 +37,7 @@ public enum MemoryPool {
 
     /** Returns whether an oversize reservation is about one message, and so needs no {@link OverdraftLimiter}. */
     boolean holdsOnlyMessages() {
-        return this == LOGIN || this == REQUEST || this == REPLICA;
+        return this == LOGIN || this == PEER_INPUT || this == REQUEST || this == REPLICA;
     }
 
     /** Returns whether a client waits for each reservation. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.ListedPartition;
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.RangeScan;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.cql.execution.Failures;
@@ -31,6 +32,11 @@ final class PageAssembler {
 
     /** The least row limit of a range scan that follows one which did not fill the page, as when rows are deleted. */
     private static final int MIN_CONTINUED_RANGE_SCAN_ROW_COUNT = 16;
+
+    /** That limit grows by this factor with each further range scan, up to what a few requests return. */
+    private static final int RANGE_SCAN_GROWTH_FACTOR = 4;
+
+    private static final int MAX_CONTINUED_RANGE_SCAN_ROW_COUNT = 4 * RangeScan.MAX_ROW_COUNT;
 
     /** When results arrive without waiting, other work gets the loop after this many. */
     private static final int MAX_RESULTS_PER_TASK = 64;
@@ -185,9 +191,12 @@ final class PageAssembler {
     private void startRangeScan(RangeScanCommand command) {
         isRangeScan = true;
         int rowLimit = Math.max(minRangeScanRowCount, collector.getCapacity());
-        minRangeScanRowCount = template.filter() == null && template.grouper() == null
-                ? MIN_CONTINUED_RANGE_SCAN_ROW_COUNT
-                : ReadTemplate.MIN_FILTERED_ROW_LIMIT;
+        minRangeScanRowCount = Math.clamp(
+                (long) RANGE_SCAN_GROWTH_FACTOR * minRangeScanRowCount,
+                template.filter() == null && template.grouper() == null
+                        ? MIN_CONTINUED_RANGE_SCAN_ROW_COUNT
+                        : ReadTemplate.MIN_FILTERED_ROW_LIMIT,
+                MAX_CONTINUED_RANGE_SCAN_ROW_COUNT);
         sendRangeScan(command.withRowLimit(rowLimit));
     }
 

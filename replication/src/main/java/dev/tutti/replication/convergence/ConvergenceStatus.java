@@ -37,7 +37,8 @@ public record ConvergenceStatus(
      *
      * @param readableWithAllPeers those of unreadable for which it answers a read that all replicas answer
      */
-    public record UnavailableRanges(int keyspaceId, BitSet unreadable, BitSet unwritable, BitSet readableWithAllPeers) {}
+    public record UnavailableRanges(
+            int keyspaceId, BitSet unreadable, BitSet unwritable, BitSet readableWithAllPeers) {}
 
     /**
      * The progress of bootstraps and rebuilds, or of a catch-up, in one keyspace.

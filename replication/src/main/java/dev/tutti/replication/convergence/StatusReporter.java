@@ -126,7 +126,7 @@ record StatusReporter(
         for (RangeReplica replica : keyspace.getReplicas()) {
             ranges.unreadable().set(replica.range, !eligibility.canRead(replica));
             ranges.readableWithAllPeers().set(replica.range, eligibility.canReadWithAllPeers(replica));
- ranges.unwritable().set(replica.range, !eligibility.canAcknowledge(keyspace.keyspaceId, replica.range));
+            ranges.unwritable().set(replica.range, !eligibility.canAcknowledge(keyspace.keyspaceId, replica.range));
         }
         return ranges;
     }

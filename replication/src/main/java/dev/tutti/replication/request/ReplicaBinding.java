@@ -82,8 +82,12 @@ public final class ReplicaBinding {
      * @param watermark the highest that they have reported
      */
     @Nullable
-    public String findViolation(@Nullable TableMetadata table, long version, QuorumPolicy policy, int availableMask, long watermark) {
-        if (table == null || table.modificationEpoch() != tableEpoch || version != replicaSetVersion || !policy.isQuorum(replicaMask)) {
+    public String findViolation(
+            @Nullable TableMetadata table, long version, QuorumPolicy policy, int availableMask, long watermark) {
+        if (table == null
+                || table.modificationEpoch() != tableEpoch
+                || version != replicaSetVersion
+                || !policy.isQuorum(replicaMask)) {
             return "the table or its replicas changed";
         }
         if ((replicaMask & ~availableMask) != 0 || hasIncarnationChanged) {

@@ -65,5 +65,9 @@ public record NodeReport(
      *
      * @param readableWithAllPeers those of unreadable for which it answers a read that all replicas answer; null from 052ba24f
      */
-    public record UnavailableRanges(int keyspaceId, byte[] unreadable, byte[] unwritable, @JsonProperty(required = false) byte @Nullable [] readableWithAllPeers) {}
+    public record UnavailableRanges(
+            int keyspaceId,
+            byte[] unreadable,
+            byte[] unwritable,
+            @JsonProperty(required = false) byte @Nullable [] readableWithAllPeers) {}
 }

@@ -19,8 +19,7 @@ final class Connection extends SocketHandler {
     private final LoopTransport transport;
     private final RemoteLink link;
     private final boolean isOutbound;
-    private final ByteWriter input = new ByteWriter();
-    private final Frames.BodyHandler bodyHandler = this::handleBody;
+    private final FrameInput input;
     private final LossRecovery lossRecovery;
 
     private boolean isEnding;
@@ -35,6 +34,7 @@ final class Connection extends SocketHandler {
         this.transport = transport;
         this.link = link;
         this.isOutbound = isOutbound;
+        input = new FrameInput(loop, channel, this::handleBody);
         lossRecovery = new LossRecovery(loop, channel, link.getLossEstimate(), this::sendHeartbeat);
     }
 
@@ -64,14 +64,13 @@ final class Connection extends SocketHandler {
     protected void handleInput(ByteBuf received) {
         awaitsInput = false;
         unresponsiveTickCount = 0;
-        copyInput(received, input);
         try {
-            Frames.consumeFrames(input, bodyHandler);
+            input.consumeInput(received);
             // A large frame on a slow path may take longer than the sender's failure timeout.
-            owesHeartbeat |= input.length() > 0;
+            owesHeartbeat |= input.hasIncompleteFrame();
         } catch (MalformedDataException e) {
             transport.warn("Closing the connection to " + link.getTarget() + ": " + e.getMessage());
-            input.clear();
+            input.discardInput();
             Sockets.abort(channel);
         }
     }
@@ -91,7 +90,11 @@ final class Connection extends SocketHandler {
     void handleTick() {
         idleTickCount++;
         lossRecovery.handleTick();
-        if ((awaitsInput || isEnding) && ++unresponsiveTickCount > LoopTransport.TICKS_PER_FAILURE_TIMEOUT) {
+        if (input.isWaitingForMemory()) {
+            idleTickCount = 0;
+            sendHeartbeat();
+        } else if ((awaitsInput || isEnding || input.holdsMemory())
+                && ++unresponsiveTickCount > LoopTransport.TICKS_PER_FAILURE_TIMEOUT) {
             Sockets.abort(channel);
         } else if (isEnding) {
             if (isEndReceived && getUnsentBytes() == 0) {
@@ -123,6 +126,7 @@ final class Connection extends SocketHandler {
 
     @Override
     protected void handleClose() {
+        input.discardInput();
         link.removeConnection(this, isEnding && unresponsiveTickCount <= LoopTransport.TICKS_PER_FAILURE_TIMEOUT);
     }
 }

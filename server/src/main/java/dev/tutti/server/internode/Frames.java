@@ -60,9 +60,10 @@ final class Frames {
     /**
      * Passes each complete frame's body to handler, and leaves the incomplete remainder in input.
      *
+     * @return the body length of the incomplete frame, or 0 if its header has not arrived
      * @throws MalformedDataException if a frame is damaged, after which input is unusable
      */
-    static void consumeFrames(ByteWriter input, BodyHandler handler) {
+    static int consumeFrames(ByteWriter input, BodyHandler handler) {
         byte[] array = input.array();
         int position = 0;
         int incompleteBodyLength = 0;
@@ -89,9 +90,6 @@ final class Frames {
             int remainderLength = input.length() - position;
             input.clear().writeBytes(array, position, remainderLength);
         }
-        if (incompleteBodyLength > TARGET_BODY_BYTES) {
-            // The read that completes the frame may bring further bytes.
-            input.ensureCapacity(HEADER_BYTES + incompleteBodyLength + TARGET_BODY_BYTES);
-        }
+        return incompleteBodyLength;
     }
 }

@@ -77,7 +77,8 @@ record NodeSample(
                         .map(ranges -> new NodeReport.UnavailableRanges(
                                 ranges.keyspaceId(),
                                 ranges.unreadable().toByteArray(),
-                                ranges.unwritable().toByteArray(), ranges.readableWithAllPeers().toByteArray()))
+                                ranges.unwritable().toByteArray(),
+                                ranges.readableWithAllPeers().toByteArray()))
                         .toList(),
                 listMoves(),
                 catchUps,

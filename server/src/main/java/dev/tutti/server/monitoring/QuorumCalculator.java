@@ -1,16 +1,16 @@
 package dev.tutti.server.monitoring;
 
-import dev.tutti.core.bytes.Bytes;
-import java.util.Objects;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.ReplicaSet;
+import dev.tutti.core.bytes.Bytes;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.server.api.ClusterStatus.Availability;
 import dev.tutti.server.api.NodeReport;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
@@ -26,17 +26,18 @@ record QuorumCalculator(ClusterMetadata metadata, KeyspaceMetadata keyspace) {
     Availability computeAvailability(Map<Integer, NodeReport> reportsByNodeId) {
         var unreadable = new HashMap<Integer, BitSet>();
         var unreadableWithAllPeers = new HashMap<Integer, BitSet>();
- var unwritable = new HashMap<Integer, BitSet>();
+        var unwritable = new HashMap<Integer, BitSet>();
         reportsByNodeId.forEach((nodeId, report) -> {
             BitSet nodeUnreadable = unreadable.computeIfAbsent(nodeId, _ -> new BitSet());
             BitSet nodeUnreadableWithAllPeers = unreadableWithAllPeers.computeIfAbsent(nodeId, _ -> new BitSet());
-BitSet nodeUnwritable = unwritable.computeIfAbsent(nodeId, _ -> new BitSet());
+            BitSet nodeUnwritable = unwritable.computeIfAbsent(nodeId, _ -> new BitSet());
             nodeUnwritable.set(0, metadata.getRangeCount(), report.hasUnwritableDisk());
             for (NodeReport.UnavailableRanges ranges : report.unavailableRanges()) {
                 if (ranges.keyspaceId() == keyspace.id()) {
                     nodeUnreadable.or(BitSet.valueOf(ranges.unreadable()));
                     nodeUnreadableWithAllPeers.or(BitSet.valueOf(ranges.unreadable()));
-                    nodeUnreadableWithAllPeers.andNot(BitSet.valueOf(Objects.requireNonNullElse(ranges.readableWithAllPeers(), Bytes.EMPTY)));
+                    nodeUnreadableWithAllPeers.andNot(
+                            BitSet.valueOf(Objects.requireNonNullElse(ranges.readableWithAllPeers(), Bytes.EMPTY)));
                     nodeUnwritable.or(BitSet.valueOf(ranges.unwritable()));
                 }
             }

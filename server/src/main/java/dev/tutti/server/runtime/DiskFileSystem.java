@@ -60,6 +60,7 @@ public final class DiskFileSystem implements FileSystem {
             }
         }
         if (files != null) {
+            files.recordReplacement(file, content.length);
             files.allocateFiles();
         }
     }

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.agrona.BitUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,13 +22,20 @@ final class StandbyFiles {
     /** The files in cluster/ and each shard's manifest can each occupy a standby file, and a replacement needs one more. */
     private static final int EXTRA_FILE_COUNT = 7;
 
-    private static final int FILE_BYTES = 1 << 20;
+    private static final int MIN_FILE_BYTES = 1 << 20;
+
+    /** A target can grow by this factor while the disk is full. */
+    private static final int GROWTH_FACTOR = 2;
+
     private static final int MAX_TARGET_DEPTH = 2;
 
     private final FileSystem fileSystem;
     private final Path directory;
     private final List<Path> files;
     private volatile boolean isComplete;
+
+    /** A power of two. */
+    private volatile int fileBytes = MIN_FILE_BYTES;
 
     StandbyFiles(FileSystem fileSystem, Path directory, int shardCount) {
         this.fileSystem = fileSystem;
@@ -37,17 +45,28 @@ final class StandbyFiles {
                 .toList();
     }
 
+    /** Raises the size that {@link #allocateFiles} gives the files, if target has been replaced by large content. */
+    void recordReplacement(Path target, int contentBytes) {
+        int requiredBytes = BitUtil.findNextPositivePowerOfTwo(GROWTH_FACTOR * contentBytes);
+        if (requiredBytes > fileBytes && isInScope(target)) {
+            synchronized (this) {
+                fileBytes = Math.max(fileBytes, requiredBytes);
+                isComplete = false;
+            }
+        }
+    }
+
     /** Gives every file its full size, if the disk has the space. */
     void allocateFiles() throws IOException {
-        if (isComplete || fileSystem.getUsableBytes(directory) < 2L * files.size() * FILE_BYTES) {
+        if (isComplete || fileSystem.getUsableBytes(directory) < 2L * files.size() * fileBytes) {
             return;
         }
         synchronized (this) {
             try {
                 for (Path file : files) {
-                    if (!isUsable(file) || Files.size(file) < FILE_BYTES) {
+                    if (!isUsable(file) || Files.size(file) < fileBytes) {
                         fileSystem.delete(file);
-                        overwriteFile(file, new byte[FILE_BYTES]);
+                        overwriteFile(file, new byte[fileBytes]);
                     }
                 }
                 isComplete = true;
@@ -59,7 +78,10 @@ final class StandbyFiles {
 
     /** Returns whether target occupies a standby file that the pool lacks, which only {@link #tryReplace} would return to it. */
     boolean isOccupiedBy(Path target) throws IOException {
-        return !isComplete && fileSystem.exists(target) && Files.size(target) == FILE_BYTES;
+        return !isComplete
+                && fileSystem.exists(target)
+                && Files.size(target) >= MIN_FILE_BYTES
+                && Long.bitCount(Files.size(target)) == 1;
     }
 
     /**
@@ -71,8 +93,7 @@ final class StandbyFiles {
     synchronized boolean tryReplace(Path target, byte[] content) throws IOException {
         Path standby = findSmallestFile(content.length);
         if (standby == null
-                || !target.startsWith(directory)
-                || directory.relativize(target).getNameCount() > MAX_TARGET_DEPTH
+                || !isInScope(target)
                 || !fileSystem.exists(target)
                 || !Files.getFileStore(target).equals(Files.getFileStore(standby))) {
             return false;
@@ -87,6 +108,10 @@ final class StandbyFiles {
         fileSystem.syncDirectory(Objects.requireNonNull(target.getParent(), "target has no parent directory"));
         fileSystem.rename(replacedFile, standby);
         return true;
+    }
+
+    private boolean isInScope(Path target) {
+        return target.startsWith(directory) && directory.relativize(target).getNameCount() <= MAX_TARGET_DEPTH;
     }
 
     private @Nullable Path findSmallestFile(int minBytes) throws IOException {

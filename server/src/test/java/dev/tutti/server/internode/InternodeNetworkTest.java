@@ -18,7 +18,6 @@ import dev.tutti.server.config.SecuritySettings;
 import dev.tutti.server.security.ClusterCredentials;
 import dev.tutti.server.security.NodeCredentials;
 import dev.tutti.server.security.TestCertificates;
-import dev.tutti.testkit.junit.ExpectedFailure;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
@@ -31,7 +30,6 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -325,23 +323,49 @@ class InternodeNetworkTest {
                 startNode(SECOND_ADDRESS, credentials.getLast().directory()));
     }
 
-    /** The open bugs of messages between nodes that README.md lists. */
-    @Nested
-    class InternodeKnownIssuesTest {
-        @Test
-        @ExpectedFailure("bytes reserved for the received message")
-        void reservesLargeMessageFromPeer() throws IOException {
-            TestNode first = startNode(FIRST_ADDRESS);
-            CompletableFuture<Long> reservedBytes =
-                    startNode(SECOND_ADDRESS).measureReservedBytesAtNextRequest(SECOND.shard());
-            var payload = new byte[8 << 20];
+    @Test
+    void reservesLargeMessageFromPeer() throws IOException {
+        TestNode first = startNode(FIRST_ADDRESS);
+        CompletableFuture<Long> reservedBytes =
+                startNode(SECOND_ADDRESS).measureReservedBytesAtNextRequest(SECOND.shard());
+        var payload = new byte[8 << 20];
 
-            assertThat(first.send(0, SECOND, payload)).isTrue();
-            waitUntil(reservedBytes::isDone);
+        assertThat(first.send(0, SECOND, payload)).isTrue();
+        waitUntil(reservedBytes::isDone);
 
-            assertThat(reservedBytes.join())
-                    .as("bytes reserved for the received message")
-                    .isGreaterThanOrEqualTo(payload.length);
+        assertThat(reservedBytes.join())
+                .as("bytes reserved for the received message")
+                .isGreaterThanOrEqualTo(payload.length);
+    }
+
+    @Test
+    void readsLargeMessageOnlyOnceMemoryIsFree() throws IOException {
+        TestNode first = startNode(FIRST_ADDRESS);
+        TestNode second = startNode(SECOND_ADDRESS);
+        Runnable releaseMemory = second.occupyPeerInputMemory();
+        var payload = new byte[8 << 20];
+
+        assertThat(first.send(0, SECOND, payload)).isTrue();
+        waitUntil(second::isWaitingForPeerInputMemory);
+        assertThat(second.requests).isEmpty();
+        releaseMemory.run();
+
+        waitUntil(() -> !first.responses.isEmpty() && second.getReservedPeerInputBytes() == 0);
+        assertThat(first.responses.remove().payload()).isEqualTo(payload);
+    }
+
+    @Test
+    void releasesMemoryOfLargeFrameWhoseSenderStalls() throws IOException {
+        failureTimeoutNanos = SECONDS.toNanos(2);
+        TestNode first = startNode(FIRST_ADDRESS);
+        try (Socket socket = connectAsSecond(first)) {
+            var frames = new FrameWriter();
+            frames.addMessage(MessageType.READ_REQUEST, new ByteWriter().writeSizedBytes(new byte[2 << 20]));
+
+            socket.getOutputStream().write(frames.seal().toByteArray(), 0, 1_000);
+
+            waitUntil(() -> first.getReservedPeerInputBytes() > 0);
+            waitUntil(() -> first.getReservedPeerInputBytes() == 0);
         }
     }
 

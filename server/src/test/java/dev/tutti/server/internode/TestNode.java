@@ -2,6 +2,7 @@ package dev.tutti.server.internode;
 
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.memory.MemoryPool;
+import dev.tutti.core.memory.Reservation;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.MessageType;
 import dev.tutti.core.runtime.Transport;
@@ -60,6 +61,24 @@ final class TestNode implements AutoCloseable {
                         () -> transport.setHandler(MessageType.READ_REQUEST, (_, _) -> measurement.run()), loop)
                 .join();
         return reservedBytes;
+    }
+
+    /** Holds all memory for large frames until the result is run. */
+    Runnable occupyPeerInputMemory() {
+        NettyEventLoop loop = getLoop(0);
+        Reservation reservation = loop.getMemory().createReservation(MemoryPool.PEER_INPUT);
+        long capacityBytes = loop.getMemory().getSharedCapacityBytes(MemoryPool.PEER_INPUT);
+        CompletableFuture.runAsync(() -> reservation.forceResize(capacityBytes), loop)
+                .join();
+        return () -> loop.execute(reservation::release);
+    }
+
+    boolean isWaitingForPeerInputMemory() {
+        return getLoop(0).getMemory().hasSharedWaiters(MemoryPool.PEER_INPUT);
+    }
+
+    long getReservedPeerInputBytes() {
+        return getLoop(0).getMemory().getReservedBytes(MemoryPool.PEER_INPUT);
     }
 
     void setThreadCount(int threadCount) {

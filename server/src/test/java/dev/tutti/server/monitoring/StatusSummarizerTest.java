@@ -112,9 +112,11 @@ class StatusSummarizerTest {
                 cluster.getKeyspaces().getFirst().id(), ranges.toByteArray(), new byte[0], ranges.toByteArray());
         NodeReport restarted = createReport(ProcessState.SERVING, NO_TRAFFIC, List.of(unavailable), List.of());
 
-        assertThat(summarize(cluster, node -> node.id() % 3 == 0 ? IDLE : restarted).keyspaces())
+        assertThat(summarize(cluster, node -> node.id() % 3 == 0 ? IDLE : restarted)
+                        .keyspaces())
                 .containsExactly(new ClusterStatus.Availability("zolt", 0, 0, 0));
-        assertThat(summarize(cluster, node -> node.id() % 3 == 0 ? null : restarted).keyspaces())
+        assertThat(summarize(cluster, node -> node.id() % 3 == 0 ? null : restarted)
+                        .keyspaces())
                 .containsExactly(new ClusterStatus.Availability("zolt", 1, 0, -2));
     }
 

@@ -66,7 +66,25 @@ class StandbyFilesTest {
         assertThat(standbyFiles.isOccupiedBy(targets.getFirst())).isFalse();
     }
 
-    static byte[] encodeValue(byte[] value) {
+    @Test
+    void replacesFileThatOutgrowsInitialStandbyFiles(@TempDir Path directory) throws IOException {
+        Path target = directory.resolve("metadata");
+        fileSystem.createStandbyFiles(directory, 1);
+        fileSystem.replaceAtomically(target, encodeValue(new byte[3 << 20]));
+        List<Long> expectedSizes = collectSizes(directory);
+        var standbyFiles = new StandbyFiles(fileSystem, directory, 1);
+
+        for (int valueBytes = 3 << 20; valueBytes <= 6 << 20; valueBytes += 1 << 20) {
+            assertThat(standbyFiles.tryReplace(target, encodeValue(new byte[valueBytes])))
+                    .isTrue();
+            assertThat(readValue(target)).hasSize(valueBytes);
+        }
+
+        assertThat(collectSizes(directory)).isEqualTo(expectedSizes);
+        assertThat(standbyFiles.isOccupiedBy(target)).isTrue();
+    }
+
+    private static byte[] encodeValue(byte[] value) {
         return FORMAT.encode(Cbor.encode(value));
     }
 

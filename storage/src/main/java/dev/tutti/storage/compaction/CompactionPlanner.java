@@ -160,11 +160,17 @@ public final class CompactionPlanner {
     private CompletableFuture<DiskSpace.Level> measureSpace() {
         long fileBytes = getFiles().getSizeBytes();
         long targetFileBytes = getTargetFileBytes();
+        long maxBaseFileBytes = getFiles().listAll().stream()
+                .filter(source -> source.getRunId() == LiveFile.BASE_RUN)
+                .mapToLong(LiveFile::getLiveBytes)
+                .max()
+                .orElse(0);
         long memtableBytes = catalog.getView().memtables().stream()
                 .mapToLong(Memtable::getSizeBytes)
                 .sum();
         return tasks.runNow(
-                WorkClass.BACKGROUND, () -> space.measure(directory, fileBytes, targetFileBytes, memtableBytes));
+                WorkClass.BACKGROUND,
+                () -> space.measure(directory, fileBytes, targetFileBytes, maxBaseFileBytes, memtableBytes));
     }
 
     private void onTick() {

@@ -27,6 +27,9 @@ public final class DiskSpace {
 
     private static final int SPARE_SEGMENT_COUNT = 4;
 
+    /** No file ends within a partition. A base file above this many target sizes adds to the reserve. */
+    private static final int MAX_ORDINARY_FILE_FACTOR = 2;
+
     private static final int SPARE_RELEASE_TICKS = 3;
 
     /** Spare files grow more slowly than a memtable, so they start early. Only a nearly idle shard needs less than its limit. */
@@ -78,9 +81,11 @@ public final class DiskSpace {
 
     /**
      * @param targetFileBytes see {@link FileCutter#computeFileBytes}
+     * @param maxBaseFileBytes the size of the largest file of the base run
      * @param maxMemtableBytes the most that the engine's memtables have held at once
      */
-    private record Usage(long fileBytes, long targetFileBytes, long memtableBytes, long maxMemtableBytes) {}
+    private record Usage(
+            long fileBytes, long targetFileBytes, long maxBaseFileBytes, long memtableBytes, long maxMemtableBytes) {}
 
     private final FileSystem fileSystem;
     private final Path directory;
@@ -96,6 +101,10 @@ public final class DiskSpace {
     private long nodeBytes;
     private long targetFileBytes;
     private long compactionBytes;
+
+    /** What is kept free beside the reserve, so that the file of the largest partition can be rewritten. */
+    private long rewriteReserveBytes;
+
     private int scarceTickCount;
     private boolean isReportedFull;
     private volatile Level level = new Level(Double.POSITIVE_INFINITY, false, true, true);
@@ -125,14 +134,16 @@ public final class DiskSpace {
     }
 
     /** Measures the free space for the engine in engineDirectory, whose files have fileBytes in all. Blocks. */
-    Level measure(Path engineDirectory, long fileBytes, long engineTargetFileBytes, long memtableBytes)
+    Level measure(
+            Path engineDirectory, long fileBytes, long engineTargetFileBytes, long maxBaseFileBytes, long memtableBytes)
             throws IOException {
         long newUsableBytes = fileSystem.getUsableBytes(directory);
         synchronized (this) {
             Usage previous = usagesByDirectory.get(engineDirectory);
             long maxMemtableBytes = Math.max(memtableBytes, previous == null ? 0 : previous.maxMemtableBytes());
             usagesByDirectory.put(
-                    engineDirectory, new Usage(fileBytes, engineTargetFileBytes, memtableBytes, maxMemtableBytes));
+                    engineDirectory,
+                    new Usage(fileBytes, engineTargetFileBytes, maxBaseFileBytes, memtableBytes, maxMemtableBytes));
             usableBytes = newUsableBytes;
             targetFileBytes = usagesByDirectory.values().stream()
                     .mapToLong(Usage::targetFileBytes)
@@ -143,9 +154,12 @@ public final class DiskSpace {
                     .sum();
             long deletionFloorBytes =
                     Math.min(minReserveBytes / 2, segmentBytes) + Math.min(2 * targetFileBytes, nodeBytes / 2);
-            long freeBytes = usableBytes - getReserveBytes();
+            rewriteReserveBytes = computeRewriteReserveBytes();
+            long freeBytes = usableBytes - getReserveBytes() - rewriteReserveBytes;
             // Space that running compactions have taken from the reserve comes back, so it does not make the disk full.
-            long borrowedBytes = level.isFull() ? 0 : Math.min(compactionBytes, RESERVED_FILE_COUNT * targetFileBytes);
+            long borrowedBytes = level.isFull()
+                    ? 0
+                    : Math.min(compactionBytes, RESERVED_FILE_COUNT * targetFileBytes + rewriteReserveBytes);
             // Nor do the spare files for flushes, which is what the reserve is for.
             borrowedBytes += Math.clamp(spareFiles.getSizeBytes() - getMinSpareBytes(), 0, minReserveBytes / 2);
             long unflushedBytes = usagesByDirectory.values().stream()
@@ -155,7 +169,7 @@ public final class DiskSpace {
                     (double) freeBytes / Math.max(1, nodeBytes),
                     freeBytes + borrowedBytes < 0,
                     usableBytes > deletionFloorBytes + Math.max(0, compactionBytes - 2 * targetFileBytes),
-                    usableBytes - unflushedBytes > getReserveBytes() / 2));
+                    usableBytes - unflushedBytes > getReserveBytes() / 2 + rewriteReserveBytes));
             return level;
         }
     }
@@ -167,7 +181,7 @@ public final class DiskSpace {
                     "The disk of {} is full: {} bytes are free, and {} are reserved. Writes are refused until space returns. Reads, deletes, DROP, TRUNCATE and moving ranges away still work, but free no file that a snapshot links",
                     directory,
                     usableBytes,
-                    getReserveBytes());
+                    getReserveBytes() + rewriteReserveBytes);
             quarantinedFiles.logSizes();
         } else if (isReportedFull && !newLevel.isScarce()) {
             isReportedFull = false;
@@ -178,6 +192,15 @@ public final class DiskSpace {
 
     private long getReserveBytes() {
         return minReserveBytes + RESERVED_FILE_COUNT * targetFileBytes;
+    }
+
+    /** {@link #computeBudgetBytes} gives a compaction three quarters of the result. */
+    private long computeRewriteReserveBytes() {
+        long maxFileBytes = usagesByDirectory.values().stream()
+                .mapToLong(Usage::maxBaseFileBytes)
+                .max()
+                .orElseThrow();
+        return maxFileBytes > MAX_ORDINARY_FILE_FACTOR * targetFileBytes ? maxFileBytes / 3 * 4 : 0;
     }
 
     private long getMinSpareBytes() {

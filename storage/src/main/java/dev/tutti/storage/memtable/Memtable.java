@@ -39,6 +39,7 @@ public final class Memtable {
     private long insertedBytes;
 
     private long grownBytes;
+    private long maxRangeBytes;
     private int maxValueBytes;
     private long maxAppliedHlcTime = Long.MIN_VALUE;
 
@@ -58,19 +59,23 @@ public final class Memtable {
         RowTreeEditor editor = editors.get();
         long previousGrownBytes = editor.getGrownBytes();
         long maxHlcTime = recordTimes(key.tableId(), rows);
-        addRows(key, rows, maxHlcTime, editor);
+        long previousSizeBytes = getSizeBytes();
+        PartitionTable table = addRows(key, rows, maxHlcTime, editor);
         grownBytes += editor.getGrownBytes() - previousGrownBytes;
+        table.sizeBytes += getSizeBytes() - previousSizeBytes;
+        maxRangeBytes = Math.max(maxRangeBytes, table.sizeBytes);
         maxAppliedHlcTime = Math.max(maxAppliedHlcTime, maxHlcTime);
         return maxHlcTime;
     }
 
-    private void addRows(PartitionKey key, byte[] rows, long maxHlcTime, RowTreeEditor editor) {
+    /** Returns the table of the range. */
+    private PartitionTable addRows(PartitionKey key, byte[] rows, long maxHlcTime, RowTreeEditor editor) {
         int range = Tokens.getRange(key.token(), tablesByRange.length());
         PartitionTable table = getTable(range);
         int slot = table == null ? -1 : table.findSlot(key);
         if (table != null && slot >= 0) {
             table.replacePartition(slot, table.getPartition(slot).merge(rows, editor), maxHlcTime);
-            return;
+            return table;
         }
         if (table == null || table.isFull()) {
             table = table == null ? new PartitionTable(INITIAL_TABLE_CAPACITY) : table.createLargerCopy();
@@ -79,6 +84,7 @@ public final class Memtable {
         table.insertPartition(key, MemtablePartition.create(key, rows, editor), maxHlcTime);
         insertedBytes += PARTITION_OVERHEAD_BYTES + key.bytes().length + rows.length;
         recordRange(key.tableId(), range);
+        return table;
     }
 
     private void recordRange(int tableId, int range) {
@@ -167,6 +173,20 @@ public final class Memtable {
     /** Returns the estimated heap use. */
     public long getSizeBytes() {
         return insertedBytes + grownBytes;
+    }
+
+    /**
+     * Returns the size of the largest selected range, or 0 if it is below minBytes. A scan retains one range after the
+     * flush. Call it on the loop.
+     */
+    public long findMaxRangeBytes(KeySelection selection, long minBytes) {
+        return maxRangeBytes < minBytes
+                ? 0
+                : selection.getRanges().stream()
+                        .mapToObj(this::getTable)
+                        .mapToLong(table -> table == null || table.sizeBytes < minBytes ? 0 : table.sizeBytes)
+                        .max()
+                        .orElse(0);
     }
 
     /** Returns the length of the longest value that was written. */

@@ -25,6 +25,9 @@ final class PartitionTable {
 
     private int size;
 
+    /** The estimated heap use of the partitions. Confined to the loop. */
+    long sizeBytes;
+
     /** @param capacity a power of two */
     PartitionTable(int capacity) {
         slotWords = new long[2 * capacity];
@@ -91,6 +94,7 @@ final class PartitionTable {
 
     PartitionTable createLargerCopy() {
         var copy = new PartitionTable(2 * partitions.length());
+        copy.sizeBytes = sizeBytes;
         for (int slot = 0; slot < partitions.length(); slot++) {
             Object stored = partitions.getPlain(slot);
             if (stored != null) {

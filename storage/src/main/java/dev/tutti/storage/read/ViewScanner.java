@@ -30,6 +30,9 @@ final class ViewScanner implements PartitionScanner {
     /** After a memtable's flush, the scanner holds a block of its files, as stored and as decompressed. That counts from this size on. */
     private static final int MIN_LARGE_VALUE_BYTES = 1 << 20;
 
+    /** Until its next partition, it holds the memtable's current range instead. That counts from this size on. */
+    private static final int MIN_LARGE_RANGE_BYTES = 4 << 20;
+
     private final KeySelection selection;
     private final int minFragmentBytes;
     private final List<LayerScan> fileScans;
@@ -74,18 +77,21 @@ final class ViewScanner implements PartitionScanner {
         maxEntryBytes =
                 memtables.stream().mapToLong(Memtable::getMaxValueBytes).reduce(files.getMaxBlockBytes(), Math::max);
         memoryBytes = files.estimateMergeBytes(minFragmentBytes, maxEntryBytes)
-                + memtables.stream()
-                        .filter(memtable -> memtable.getMaxValueBytes() >= MIN_LARGE_VALUE_BYTES)
-                        .mapToLong(memtable -> Math.max(
-                                memtable.getMaxValueBytes(),
-                                MergeMemory.estimateBytes(minFragmentBytes, memtable.getMaxValueBytes(), 0)))
-                        .sum();
+                + memtables.stream().mapToLong(this::estimateMemtableBytes).sum();
         var sources = new ArrayList<PartitionIterator>(fileScans);
         memtableScans = memtables.stream()
                 .map(memtable -> new ReplaceableMemtableScan(memtable, selection, this::openFlushedLayer))
                 .toList();
         sources.addAll(memtableScans);
         partitions = new MergedPartitions(sources, minFragmentBytes);
+    }
+
+    private long estimateMemtableBytes(Memtable memtable) {
+        int valueBytes = memtable.getMaxValueBytes();
+        long blockBytes = valueBytes < MIN_LARGE_VALUE_BYTES
+                ? 0
+                : Math.max(valueBytes, MergeMemory.estimateBytes(minFragmentBytes, valueBytes, 0));
+        return Math.max(blockBytes, memtable.findMaxRangeBytes(selection, MIN_LARGE_RANGE_BYTES));
     }
 
     /** Continues in flushedFiles instead of memtable, and returns those that the caller must keep open. Call it on the loop. */

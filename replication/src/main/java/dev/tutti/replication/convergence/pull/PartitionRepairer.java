@@ -109,7 +109,8 @@ public final class PartitionRepairer {
      * that cannot answer reads may have an old disk, which lacks the exclusion.
      */
     private void requireCountingRepair(RangeReplica replica, PartitionRepairRequest request) {
-        if (eligibility.refusesCoordinator(replica.getReplicaSet(), request.epoch()) || !eligibility.canJoinReadRepair(replica)) {
+        if (eligibility.refusesCoordinator(replica.getReplicaSet(), request.epoch())
+                || !eligibility.canJoinReadRepair(replica)) {
             throw new TransferException(
                     "range=" + replica.range + " counts toward no read of epoch=" + request.epoch());
         }

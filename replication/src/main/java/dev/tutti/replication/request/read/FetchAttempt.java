@@ -170,7 +170,10 @@ sealed class FetchAttempt extends ReadAttempt permits ConfirmingFetchAttempt {
             int readyMask = aliveMask & ~getFailedMask();
             QuorumPolicy.Group group = policy.getLimitingGroup(readyMask);
             int readyCount = Math.min(group.countReplicas(readyMask), group.requiredCount() - 1);
-            read.retryWithAllReplicas(route, aliveMask, new RequestFailure.Unavailable(group.requiredCount(), readyCount, failure.message()));
+            read.retryWithAllReplicas(
+                    route,
+                    aliveMask,
+                    new RequestFailure.Unavailable(group.requiredCount(), readyCount, failure.message()));
             return;
         }
         // The Java driver shows the message of an Invalid error, but replaces that of a ReadFailure with its own.

@@ -252,7 +252,9 @@ abstract class ReadAttempt extends Attempt {
                 | (read.consistency == ConsistencyLevel.ONE ? ReplicaRead.ACCEPTS_UNCONFIRMED : 0);
         // Asking twice would add a round trip to every read for as long as another replica is down.
         boolean isLastResort = (provisionalMask & (1 << slot)) != 0 || !policy.isQuorum(aliveMask & ~(1 << slot));
-        ReplicaRead replicaRead = createRead(slot, (isLastResort ? lastResortFlags : 0) | (read.needsAllReplicas() ? ReplicaRead.NEEDS_ALL_REPLICAS : 0));
+        ReplicaRead replicaRead = createRead(
+                slot,
+                (isLastResort ? lastResortFlags : 0) | (read.needsAllReplicas() ? ReplicaRead.NEEDS_ALL_REPLICAS : 0));
         if (slot == route.localSlot) {
             context.replica.read(route.fence, replicaRead, new LocalResponder(context.attempts, getId()));
             return;

@@ -1,6 +1,5 @@
 package dev.tutti.replication.request.read;
 
-import java.util.Objects;
 import static dev.tutti.replication.request.RequestFailure.NotCoordinating.UNTRUSTED_CLOCK;
 
 import dev.tutti.cluster.metadata.QuorumPolicy;
@@ -21,6 +20,7 @@ import dev.tutti.replication.request.RequestFailure;
 import dev.tutti.replication.request.attempt.CoordinatedRequest;
 import dev.tutti.replication.request.clock.ExpiryGuard;
 import dev.tutti.replication.request.routing.Route;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -102,9 +102,9 @@ final class ReadRequest extends CoordinatedRequest<ReadResult> {
         if (rangeScan != null && !context.routes.isOneGroup(table.keyspaceId(), rangeScan.ranges())) {
             return createFailure(route, "the listed ranges no longer share replicas");
         }
-        needsAllReplicas = binding != null && isBound
+        needsAllReplicas = (binding != null && isBound)
                 ? binding.hasAllReplicas(route.allMask)
-                : readinessFailure != null && aliveMask == route.allMask;
+                : (readinessFailure != null && aliveMask == route.allMask);
         // The watermark predates every answer, so each replica that answers has applied the tombstones it lets others
         // omit. A replica that is still bootstrapping may not have.
         long repairedHlcTime = route.isMoving ? Convergence.NO_WATERMARK : getWatermark(route);
@@ -134,7 +134,9 @@ final class ReadRequest extends CoordinatedRequest<ReadResult> {
         if (rangeScan == null
                 && route.getPolicy(consistency).getLimitingGroup(0).requiredCount() > 1) {
             // A binding relies on the very atoms that each of its replicas returns.
-            if (binding == null && !needsAllReplicas && context.shard.metadata().get().isEnabled(ClusterFeature.READ_CONFIRMATIONS)) {
+            if (binding == null
+                    && !needsAllReplicas
+                    && context.shard.metadata().get().isEnabled(ClusterFeature.READ_CONFIRMATIONS)) {
                 return new ConfirmingFetchAttempt(this, route, visible, aliveMask, nowNanos);
             }
             reads.recordOutcome(ConfirmationOutcome.INELIGIBLE);
@@ -171,7 +173,10 @@ final class ReadRequest extends CoordinatedRequest<ReadResult> {
      * ends with the first failure.
      */
     void retryWithAllReplicas(Route route, int aliveMask, RequestFailure failure) {
-        if (readinessFailure != null || isBound || aliveMask != route.allMask || (rangeScan != null && rangeScan.hasSeveralRanges())) {
+        if (readinessFailure != null
+                || isBound
+                || aliveMask != route.allMask
+                || (rangeScan != null && rangeScan.hasSeveralRanges())) {
             fail(Objects.requireNonNullElse(readinessFailure, failure));
             return;
         }
@@ -236,7 +241,8 @@ final class ReadRequest extends CoordinatedRequest<ReadResult> {
     private @Nullable RequestFailure checkBinding(ReplicaBinding activeBinding, Route route, int availableMask) {
         TableMetadata table =
                 context.shard.metadata().get().getTable(command.key().tableId());
-        String cause = activeBinding.findViolation(table, route.fence.version(), route.getPolicy(consistency), availableMask, getWatermark(route));
+        String cause = activeBinding.findViolation(
+                table, route.fence.version(), route.getPolicy(consistency), availableMask, getWatermark(route));
         return cause == null ? null : createFailure(route, cause + " between two reads of a large partition");
     }
 

@@ -1,12 +1,12 @@
 package dev.tutti.simulator.scenario.antientropy;
 
-import dev.tutti.testkit.simulation.SimulatedNetwork.Message;
-import dev.tutti.simulator.cluster.SimulatedNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.change.RingChange;
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.scenario.Scenario;
+import dev.tutti.testkit.simulation.SimulatedNetwork.Message;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;

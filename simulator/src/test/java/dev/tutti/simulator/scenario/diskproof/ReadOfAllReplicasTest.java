@@ -1,18 +1,18 @@
 package dev.tutti.simulator.scenario.diskproof;
 
-import org.jspecify.annotations.Nullable;
-import dev.tutti.testkit.simulation.SimulatedNetwork.Message;
-import dev.tutti.testkit.simulation.SimulatedDisk;
-import dev.tutti.simulator.model.Atom;
-import dev.tutti.simulator.cluster.SimulatedNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.simulator.model.Atom;
 import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.simulator.workload.Client;
+import dev.tutti.testkit.simulation.SimulatedDisk;
+import dev.tutti.testkit.simulation.SimulatedNetwork.Message;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Two of three replicas have rebooted, and cannot confirm their disks because their pulls fail. */
@@ -24,7 +24,7 @@ class ReadOfAllReplicasTest {
     private final SimulatedNode ready = scenario.getNode(0);
     private final SimulatedNode first = scenario.getNode(1);
     private final SimulatedNode second = scenario.getNode(2);
- private boolean hasRepairRequest;
+    private boolean hasRepairRequest;
 
     @Test
     void readsAtQuorumAfterRebootOfTwoFullReplicas() {
@@ -63,7 +63,9 @@ class ReadOfAllReplicasTest {
         rebootWithoutPulls();
         assertThat(scenario.countRebuiltRanges(first)).isZero();
 
-        assertThat(read(second)).as("the response while no second replica can store the write").isNull();
+        assertThat(read(second))
+                .as("the response while no second replica can store the write")
+                .isNull();
 
         scenario.simulation.getNetwork().setDropFilter(this::isRangePull);
         assertThat(read(second)).extracting(Atom::value).containsExactly(1);
@@ -109,6 +111,7 @@ class ReadOfAllReplicasTest {
     }
 
     private @Nullable List<Atom> read(SimulatedNode coordinator) {
-        return scenario.simulation.await(new Client(scenario.cluster, coordinator, 0).read(key, ConsistencyLevel.QUORUM));
+        return scenario.simulation.await(
+                new Client(scenario.cluster, coordinator, 0).read(key, ConsistencyLevel.QUORUM));
     }
 }

@@ -1,11 +1,5 @@
 package dev.tutti.simulator.scenario.diskproof;
 
-import dev.tutti.core.data.RowSlice;
-import dev.tutti.core.data.ReadResult;
-import dev.tutti.core.data.ReadCommand;
-import dev.tutti.replication.request.RequestFailure;
-import dev.tutti.replication.request.ReplicaBinding;
-import java.util.function.Supplier;
 import static dev.tutti.replication.request.ConsistencyLevel.ALL;
 import static dev.tutti.replication.request.ConsistencyLevel.ONE;
 import static dev.tutti.replication.request.ConsistencyLevel.QUORUM;
@@ -13,12 +7,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.data.ReadResult;
+import dev.tutti.core.data.RowSlice;
 import dev.tutti.core.data.Tokens;
 import dev.tutti.core.runtime.MessageType;
 import dev.tutti.replication.DiskOverride;
 import dev.tutti.replication.convergence.recovery.ReplicaEligibility;
 import dev.tutti.replication.request.ConfirmationOutcome;
 import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.replication.request.ReplicaBinding;
+import dev.tutti.replication.request.RequestFailure;
 import dev.tutti.simulator.Layouts;
 import dev.tutti.simulator.cluster.ClusterLayout;
 import dev.tutti.simulator.cluster.SimulatedCluster;
@@ -37,6 +36,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -330,7 +330,9 @@ class ReplicaExclusionTest {
         network.setDropFilter(dropRequestsTo(survivor));
         assertThat(read.get()).isInstanceOf(ReadResult.class);
         excludeRunningReplica();
-        reconnect(dropMethods("paxos.", absent).or(dropMethods("cluster.include", absent)).or(ROUNDS));
+        reconnect(dropMethods("paxos.", absent)
+                .or(dropMethods("cluster.include", absent))
+                .or(ROUNDS));
         assertThat(getReplicaSet().hasExclusion()).isTrue();
 
         assertThat(read.get()).isInstanceOf(RequestFailure.Failed.class);
@@ -340,10 +342,13 @@ class ReplicaExclusionTest {
     void isNotCoveredWhileDiskIsTooFullForPulledRows() {
         SimulatedDisk.Image image = restarted.getMachine().getDisk().createImage();
         Predicate<Message> pulls = dropMethods("pull.open", survivor);
-        network.setDropFilter(pulls.or(dropRequestsTo(survivor)).or(message -> message.getRpcMethod().startsWith("hints.")));
-        assertThat(scenario.write(absent, QUORUM, key, scenario.createValue(0, 1))).isEqualTo(Outcome.ACKNOWLEDGED);
+        network.setDropFilter(pulls.or(dropRequestsTo(survivor))
+                .or(message -> message.getRpcMethod().startsWith("hints.")));
+        assertThat(scenario.write(absent, QUORUM, key, scenario.createValue(0, 1)))
+                .isEqualTo(Outcome.ACKNOWLEDGED);
         absent.getMachine().losePower();
-        scenario.simulation.runUntil(() -> survivor.getMetadata().getReplicaSet(getKeyspaceId(), range).hasExclusion());
+        scenario.simulation.runUntil(() ->
+                survivor.getMetadata().getReplicaSet(getKeyspaceId(), range).hasExclusion());
         survivor.getMachine().getDisk().setCapacityBytes(0);
         scenario.simulation.runFor(Duration.ofSeconds(2));
         network.setDropFilter(_ -> false);
@@ -364,14 +369,18 @@ class ReplicaExclusionTest {
         survivor.getMachine().getDisk().setCapacityBytes(0);
         scenario.simulation.runFor(Duration.ofSeconds(2));
         reconnect(message -> message.getRpcMethod().startsWith("hints."));
-        scenario.simulation.runUntil(() -> !absent.getMetadata().getReplicaSet(getKeyspaceId(), range).hasExclusion());
-        assertThat(scenario.write(absent, QUORUM, key, scenario.createValue(0, 1))).isEqualTo(Outcome.ACKNOWLEDGED);
-        assertThat(survivor.getMetadata().getReplicaSet(getKeyspaceId(), range).hasExclusion()).isTrue();
+        scenario.simulation.runUntil(() ->
+                !absent.getMetadata().getReplicaSet(getKeyspaceId(), range).hasExclusion());
+        assertThat(scenario.write(absent, QUORUM, key, scenario.createValue(0, 1)))
+                .isEqualTo(Outcome.ACKNOWLEDGED);
+        assertThat(survivor.getMetadata().getReplicaSet(getKeyspaceId(), range).hasExclusion())
+                .isTrue();
 
         absent.getMachine().losePower();
         restoreImage(restarted, image);
         scenario.simulation.runFor(SETTLING_TIME);
-        assertThat(scenario.simulation.await(new Client(cluster, survivor, 0).read(key, QUORUM))).isNull();
+        assertThat(scenario.simulation.await(new Client(cluster, survivor, 0).read(key, QUORUM)))
+                .isNull();
         survivor.getMachine().getDisk().clearFaults();
 
         requireNoQuorumUntilAbsentReturns();

@@ -1,0 +1,78 @@
+package dev.tutti.server.internode;
+
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.memory.MemoryPool;
+import dev.tutti.core.memory.Reservation;
+import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.server.runtime.SocketHandler;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+
+/**
+ * Collects a connection's input into frames. A large frame is read only once {@link MemoryPool#PEER_INPUT} has room for it.
+ * Confined to the connection's loop.
+ */
+final class FrameInput {
+    private static final int MAX_UNRESERVED_BODY_BYTES = 1 << 20;
+
+    private final Channel channel;
+    private final Frames.BodyHandler bodyHandler;
+    private final ByteWriter input = new ByteWriter();
+    private final Reservation reservation;
+
+    /** Whether the incomplete frame holds the reservation or waits for it. */
+    private boolean hasLargeFrame;
+
+    FrameInput(EventLoop loop, Channel channel, Frames.BodyHandler handler) {
+        this.channel = channel;
+        reservation = loop.getMemory().createReservation(MemoryPool.PEER_INPUT);
+        bodyHandler = (array, offset, length) -> {
+            handler.handleBody(array, offset, length);
+            releaseMemory();
+        };
+    }
+
+    /** Passes the complete frames to the handler; see {@link Frames#consumeFrames}. */
+    void consumeInput(ByteBuf received) {
+        SocketHandler.copyInput(received, input);
+        int bodyLength = Frames.consumeFrames(input, bodyHandler);
+        // The read that completes the frame may bring further bytes.
+        int capacityBytes = Frames.HEADER_BYTES + bodyLength + Frames.TARGET_BODY_BYTES;
+        if (bodyLength > MAX_UNRESERVED_BODY_BYTES && !hasLargeFrame) {
+            hasLargeFrame = true;
+            channel.config().setAutoRead(false);
+            var _ = reservation.acquire(capacityBytes).thenRun(() -> {
+                input.ensureCapacity(capacityBytes);
+                channel.config().setAutoRead(true);
+            });
+        } else if (bodyLength > Frames.TARGET_BODY_BYTES && !hasLargeFrame) {
+            input.ensureCapacity(capacityBytes);
+        }
+    }
+
+    boolean hasIncompleteFrame() {
+        return input.length() > 0;
+    }
+
+    /** Returns whether the socket is not read, so that silence says nothing about the peer. */
+    boolean isWaitingForMemory() {
+        return hasLargeFrame && reservation.getByteCount() == 0;
+    }
+
+    boolean holdsMemory() {
+        return reservation.getByteCount() > 0;
+    }
+
+    void discardInput() {
+        input.clear();
+        releaseMemory();
+    }
+
+    private void releaseMemory() {
+        if (hasLargeFrame) {
+            hasLargeFrame = false;
+            reservation.release();
+            channel.config().setAutoRead(true);
+        }
+    }
+}
