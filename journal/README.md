@@ -27,6 +27,7 @@
 - [Reads among deleted rows](design/deleted-rows.md)
 - [Direct reads through io_uring, and a block cache off the heap](design/direct-reads.md)
 - [Draining without client errors](design/draining.md)
+- [Adopting an epoch](design/epoch-adoption.md)
 - [The event loop and the transport](design/event-loop.md)
 - [A cluster is founded only on request](design/explicit-founding.md)
 - [Packed rows, compact indexes and zstd](design/file-format-3.md)

@@ -4,33 +4,29 @@ import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.cql.protocol.ProtocolVersion;
-import dev.tutti.cql.types.CollectionType;
-import dev.tutti.cql.types.NativeType;
 import dev.tutti.cql.types.Values;
 import java.net.InetAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Stream;
 
 /** The rows of system.local, system.peers and system.peers_v2 at one epoch. */
 public final class NodeRows {
-    private static final CollectionType TOKEN_SET = CollectionType.setOf(NativeType.TEXT);
-
     private final ClusterMetadata metadata;
     private final RingView view;
     private final byte[] port;
     private final byte[] schemaVersion;
-    private final Map<Integer, List<Long>> tokensByNodeId;
+    private final TokenColumns tokens;
 
-    NodeRows(ClusterMetadata metadata, int clientPort, RingView view) {
+    NodeRows(ClusterMetadata metadata, TokenColumns tokens, int clientPort, RingView view) {
         this.view = view;
         this.metadata = metadata;
         port = Values.ofInt(clientPort);
         schemaVersion = Values.ofUuid(metadata.getSchemaVersion());
-        tokensByNodeId =
-                view.hasTokensPerRange() ? metadata.computeTokensPerRange() : metadata.computeAdvertisedTokens();
+        this.tokens = tokens;
     }
 
     /** Returns whether drivers are told of the node. They learn of a joining one once its tokens are final. */
@@ -63,7 +59,7 @@ public final class NodeRows {
     /** Omits nodes without tokens, for which drivers would log a warning. */
     Stream<Map<String, byte[]>> createPeerRows(int localNodeId) {
         List<NodeInfo> nodes = metadata.getNodes().stream()
-                .filter(node -> isAdvertised(node) && !getTokens(node).isEmpty())
+                .filter(node -> isAdvertised(node) && tokens.findColumn(node.id(), view) != null)
                 .toList();
         return Stream.concat(
                 nodes.stream().filter(node -> node.id() != localNodeId).map(this::createRow),
@@ -97,15 +93,7 @@ public final class NodeRows {
         row.put("rack", Values.ofText(node.rack()));
         row.put("release_version", Values.ofText(SystemTables.RELEASE_VERSION));
         row.put("schema_version", schemaVersion);
-        row.put(
-                "tokens",
-                TOKEN_SET.join(getTokens(node).stream()
-                        .map(token -> Values.ofText(token.toString()))
-                        .toList()));
+        row.put("tokens", Objects.requireNonNullElse(tokens.findColumn(node.id(), view), TokenColumns.EMPTY_COLUMN));
         return row;
-    }
-
-    private List<Long> getTokens(NodeInfo node) {
-        return tokensByNodeId.getOrDefault(node.id(), List.of());
     }
 }

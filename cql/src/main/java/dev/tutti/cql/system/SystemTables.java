@@ -51,12 +51,25 @@ public final class SystemTables {
     private final SizeEstimates sizeEstimates;
     private final Map<ContentKey, CachedContent> contents = new ConcurrentHashMap<>();
     private volatile SchemaCatalog catalog;
+    private volatile TokenColumns tokens;
 
     public SystemTables(MetadataView cluster, int clientPort, TableSizeSource tableSizes) {
         sizeEstimates = new SizeEstimates(cluster, tableSizes);
         this.cluster = cluster;
         this.clientPort = clientPort;
         catalog = new SchemaCatalog(cluster.getMetadata(), TABLES);
+        tokens = new TokenColumns(cluster.getMetadata());
+        // The control loop encodes them before any driver learns of the change and makes a shard read them.
+        cluster.addMetadataListener(this::updateTokens);
+    }
+
+    private TokenColumns updateTokens(ClusterMetadata metadata) {
+        TokenColumns current = tokens;
+        if (!current.isValidAt(metadata)) {
+            current = new TokenColumns(metadata);
+            tokens = current;
+        }
+        return current;
     }
 
     /** Returns the catalog of the latest schema that this node has. */
@@ -95,9 +108,12 @@ public final class SystemTables {
 
     private Stream<Map<String, byte[]>> createRows(Table table, ClusterMetadata metadata, RingView view) {
         return switch (table.getKeyspaceName() + "." + table.getName()) {
-            case "system.local" -> new NodeRows(metadata, clientPort, view).createLocalRows(cluster.getLocalNodeId());
+            case "system.local" ->
+                new NodeRows(metadata, updateTokens(metadata), clientPort, view)
+                        .createLocalRows(cluster.getLocalNodeId());
             case "system.peers", "system.peers_v2" ->
-                new NodeRows(metadata, clientPort, view).createPeerRows(cluster.getLocalNodeId());
+                new NodeRows(metadata, updateTokens(metadata), clientPort, view)
+                        .createPeerRows(cluster.getLocalNodeId());
             case "system_schema.keyspaces" -> SchemaRows.createKeyspaceRows(getCatalog());
             case "system_schema.tables" -> SchemaRows.createTableRows(getCatalog());
             case "system_schema.types" -> SchemaRows.createTypeRows(getCatalog());

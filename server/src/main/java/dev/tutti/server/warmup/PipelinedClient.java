@@ -29,9 +29,18 @@ final class PipelinedClient implements Closeable {
     private static final int VALUES_FLAG = 0x01;
     private static final int SKIP_METADATA_FLAG = 0x02;
     private static final int PAGE_SIZE_FLAG = 0x04;
+    private static final int PAGING_STATE_FLAG = 0x08;
     private static final int TIMESTAMP_FLAG = 0x20;
     private static final int NAMES_FLAG = 0x40;
     private static final int PAGE_SIZE = 5_000;
+    private static final int SMALL_PAGE_SIZE = 5;
+    private static final int HAS_MORE_PAGES_FLAG = 0x02;
+    private static final int LOGGED_BATCH_TYPE = 0;
+    private static final int UNLOGGED_BATCH_TYPE = 1;
+    private static final int PREPARED_STATEMENT_KIND = 1;
+
+    /** A prepared statement with its values. */
+    record Execution(byte[] statementId, List<byte[]> values) {}
 
     private final Socket socket;
     private final DataInputStream input;
@@ -89,17 +98,68 @@ final class PipelinedClient implements Closeable {
         return Wire.readShortBytes(result);
     }
 
+    /** Reads the pages of a SELECT, up to the first error. */
+    void readPages(Execution execution) throws IOException {
+        byte[] pagingState = null;
+        do {
+            int lengthOffset = beginFrame(Frame.EXECUTE);
+            Wire.writeShortBytes(output, execution.statementId());
+            output.writeShort(CONSISTENCY_QUORUM)
+                    .writeByte(VALUES_FLAG | PAGE_SIZE_FLAG | (pagingState == null ? 0 : PAGING_STATE_FLAG));
+            writeValues(execution.values());
+            output.writeInt(SMALL_PAGE_SIZE);
+            if (pagingState != null) {
+                Wire.writeBytes(output, pagingState);
+            }
+            pagingState = tryExchange(lengthOffset) ? readPagingState(getResponseBody()) : null;
+        } while (pagingState != null);
+    }
+
+    private static byte @Nullable [] readPagingState(ByteReader rowsResult) {
+        var _ = rowsResult.readInt();
+        int flags = rowsResult.readInt();
+        var _ = rowsResult.readInt();
+        return (flags & HAS_MORE_PAGES_FLAG) == 0 ? null : Wire.readBytes(rowsResult);
+    }
+
     /** Adds an execution to the next batch. */
-    void addExecution(
-            byte[] statementId, List<byte[]> values, boolean isAtAll, boolean skipsMetadata, long timestampMicros) {
+    void addExecution(Execution execution, boolean isAtAll, boolean skipsMetadata, long timestampMicros) {
         int lengthOffset = beginFrame(Frame.EXECUTE);
-        Wire.writeShortBytes(output, statementId);
-        output.writeShort(isAtAll ? CONSISTENCY_ALL : CONSISTENCY_QUORUM)
-                .writeByte(VALUES_FLAG | PAGE_SIZE_FLAG | TIMESTAMP_FLAG | (skipsMetadata ? SKIP_METADATA_FLAG : 0))
-                .writeShort(values.size());
-        values.forEach(value -> Wire.writeBytes(output, value));
-        output.writeInt(PAGE_SIZE).writeLong(timestampMicros);
+        Wire.writeShortBytes(output, execution.statementId());
+        writeOptions(execution.values(), isAtAll, skipsMetadata, timestampMicros);
         Wire.endBytes(output, lengthOffset);
+    }
+
+    /** Adds a statement that is not prepared to the next batch. */
+    void addSimpleStatement(String statement, List<byte[]> values, long timestampMicros) {
+        int lengthOffset = beginFrame(Frame.QUERY);
+        Wire.writeBytes(output, statement.getBytes(UTF_8));
+        writeOptions(values, false, false, timestampMicros);
+        Wire.endBytes(output, lengthOffset);
+    }
+
+    /** Adds one BATCH request to the next batch. */
+    void addBatchStatement(List<Execution> writes, boolean isLogged, long timestampMicros) {
+        int lengthOffset = beginFrame(Frame.BATCH);
+        output.writeByte(isLogged ? LOGGED_BATCH_TYPE : UNLOGGED_BATCH_TYPE).writeShort(writes.size());
+        for (Execution write : writes) {
+            Wire.writeShortBytes(output.writeByte(PREPARED_STATEMENT_KIND), write.statementId());
+            writeValues(write.values());
+        }
+        output.writeShort(CONSISTENCY_QUORUM).writeByte(TIMESTAMP_FLAG).writeLong(timestampMicros);
+        Wire.endBytes(output, lengthOffset);
+    }
+
+    private void writeOptions(List<byte[]> values, boolean isAtAll, boolean skipsMetadata, long timestampMicros) {
+        output.writeShort(isAtAll ? CONSISTENCY_ALL : CONSISTENCY_QUORUM)
+                .writeByte(VALUES_FLAG | PAGE_SIZE_FLAG | TIMESTAMP_FLAG | (skipsMetadata ? SKIP_METADATA_FLAG : 0));
+        writeValues(values);
+        output.writeInt(PAGE_SIZE).writeLong(timestampMicros);
+    }
+
+    private void writeValues(List<byte[]> values) {
+        output.writeShort(values.size());
+        values.forEach(value -> Wire.writeBytes(output, value));
     }
 
     void sendBatch() throws IOException {
@@ -136,14 +196,23 @@ final class PipelinedClient implements Closeable {
 
     /** Ends the batch's only frame, and returns the body of its response. */
     private ByteReader exchange(int lengthOffset) throws IOException {
-        Wire.endBytes(output, lengthOffset);
-        sendBatch();
-        boolean isSuccess = receiveBatch() == 1;
-        var body = new ByteReader(response.array(), Frame.HEADER_LENGTH, response.length() - Frame.HEADER_LENGTH);
+        boolean isSuccess = tryExchange(lengthOffset);
+        ByteReader body = getResponseBody();
         if (!isSuccess) {
             throw new IOException("CQL error " + body.readInt() + ": " + Wire.readString(body));
         }
         return body;
+    }
+
+    /** Ends the batch's only frame, and returns whether its response is no error. */
+    private boolean tryExchange(int lengthOffset) throws IOException {
+        Wire.endBytes(output, lengthOffset);
+        sendBatch();
+        return receiveBatch() == 1;
+    }
+
+    private ByteReader getResponseBody() {
+        return new ByteReader(response.array(), Frame.HEADER_LENGTH, response.length() - Frame.HEADER_LENGTH);
     }
 
     @Override

@@ -1,31 +1,24 @@
 package dev.tutti.server.warmup;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.server.warmup.PipelinedClient.Execution;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.UUID;
+import java.util.stream.Stream;
 
-/**
- * A mix of the common statement kinds and column types, on skewed keys. Its purpose is coverage: a branch that it never
- * takes is left out of the compiled code, which is discarded when a client's request first needs that branch.
- */
+/** Sends a mix of {@link SyntheticStatement}s in each way that drivers do, on skewed keys. Not thread-safe. */
 final class SyntheticLoad {
-    private static final int PARTITION_COUNT = 4_096;
-    private static final int ROWS_PER_PARTITION = 64;
     private static final int MAX_BATCH_SIZE = 128;
-    private static final int MAX_TEXT_LENGTH = 160;
     private static final int REQUESTS_PER_REQUEST_AT_ALL = 32;
 
-    private static final List<String> SCHEMA = List.of(
-            "CREATE KEYSPACE scratch WITH replication = {'class': 'NetworkTopologyStrategy', 'replication_factor': 3}",
-            "CREATE TABLE scratch.a (k bigint, c bigint, n int, t text, d timestamp, PRIMARY KEY (k, c))",
-            "CREATE TABLE scratch.b (k uuid, c int, n bigint, t text, d blob, PRIMARY KEY (k, c))",
-            "CREATE TABLE scratch.c (k text, c text, n double, t uuid, d bigint, PRIMARY KEY (k, c))"
-                    + " WITH CLUSTERING ORDER BY (c DESC)");
+    /** The other statements cost several times as much, and need only be compiled, not optimized for. */
+    private static final int REQUESTS_PER_OTHER_REQUEST = 10;
+
+    private static final int OTHER_REQUESTS_PER_BATCH_STATEMENT = 8;
+    private static final int OTHER_REQUESTS_PER_SIMPLE_STATEMENT = 8;
+    private static final int STATEMENTS_PER_BATCH_STATEMENT = 3;
 
     /** What a driver reads when it moves its control connection, as it does when that connection's node fails. */
     private static final List<String> METADATA_TABLES = List.of(
@@ -47,44 +40,16 @@ final class SyntheticLoad {
     /** Enough for the code that compiles a statement to leave the interpreter. */
     private static final int INITIAL_METADATA_READ_COUNT = 24;
 
-    private enum Encoding {
-        INT,
-        LONG,
-        UUID,
-        TEXT
-    }
-
-    /** @param encodings of the columns in {@link #COLUMN_NAMES} */
-    private record Table(String name, List<Encoding> encodings) {}
-
-    private static final String COLUMN_NAMES = "kcntd";
-    private static final List<Table> TABLES = List.of(
-            new Table("a", List.of(Encoding.LONG, Encoding.LONG, Encoding.INT, Encoding.TEXT, Encoding.LONG)),
-            new Table("b", List.of(Encoding.UUID, Encoding.INT, Encoding.LONG, Encoding.TEXT, Encoding.TEXT)),
-            new Table("c", List.of(Encoding.TEXT, Encoding.TEXT, Encoding.LONG, Encoding.UUID, Encoding.LONG)));
-
-    /** @param boundColumns one letter of {@link #COLUMN_NAMES} per marker */
-    private record Template(String text, String boundColumns, int weight) {
-        String formatText(Table table) {
-            return text.formatted("scratch." + table.name());
-        }
-    }
-
-    private static final List<Template> TEMPLATES = List.of(
-            new Template("INSERT INTO %s (k, c, n, t, d) VALUES (?, ?, ?, ?, ?)", "kcntd", 3),
-            new Template("INSERT INTO %s (k, c, d) VALUES (?, ?, ?) USING TTL 600", "kcd", 1),
-            new Template("UPDATE %s SET n = ?, t = ? WHERE k = ? AND c = ?", "ntkc", 3),
-            new Template("DELETE FROM %s WHERE k = ? AND c = ?", "kc", 1),
-            new Template("SELECT n, t FROM %s WHERE k = ? AND c = ?", "kc", 5),
-            new Template("SELECT * FROM %s WHERE k = ? AND c = ?", "kc", 3),
-            new Template("SELECT c, n, t, d FROM %s WHERE k = ? LIMIT 20", "k", 2),
-            new Template("SELECT c, d FROM %s WHERE k = ?", "k", 1),
-            new Template("SELECT * FROM %s WHERE k = ? AND c >= ? ORDER BY c DESC LIMIT 5", "kc", 1));
-
-    private record Statement(byte[] id, Table table, Template template) {}
+    private record PreparedStatement(byte[] id, SyntheticStatement statement) {}
 
     private final List<PipelinedClient> clients;
-    private final List<Statement> weightedStatements = new ArrayList<>();
+
+    // A statement is in its list as many times as its weight.
+    private final List<PreparedStatement> commonStatements;
+    private final List<PreparedStatement> otherWrites;
+    private final List<PreparedStatement> otherStatements;
+    private final List<PreparedStatement> pagedReads;
+
     private final SplittableRandom random = new SplittableRandom();
     private long timestampMicros;
     private long batchCount;
@@ -92,20 +57,27 @@ final class SyntheticLoad {
     /** Creates the schema and prepares the statements. */
     SyntheticLoad(List<PipelinedClient> clients) throws IOException {
         this.clients = new ArrayList<>(clients);
-        for (String definition : SCHEMA) {
+        for (String definition : SyntheticStatement.SCHEMA) {
             clients.getFirst().execute(definition);
         }
-        for (Table table : TABLES) {
-            for (Template template : TEMPLATES) {
-                byte[] id = {};
-                for (PipelinedClient client : clients) {
-                    id = client.prepare(template.formatText(table));
-                }
-                for (int i = 0; i < template.weight(); i++) {
-                    weightedStatements.add(new Statement(id, table, template));
-                }
+        commonStatements = prepareStatements(clients, SyntheticStatement.COMMON_STATEMENTS);
+        otherWrites = prepareStatements(clients, SyntheticStatement.OTHER_WRITES);
+        otherStatements = new ArrayList<>(otherWrites);
+        otherStatements.addAll(prepareStatements(clients, SyntheticStatement.OTHER_READS));
+        pagedReads = prepareStatements(clients, List.of(SyntheticStatement.PAGED_READ));
+    }
+
+    private static List<PreparedStatement> prepareStatements(
+            List<PipelinedClient> clients, List<SyntheticStatement> statements) throws IOException {
+        var prepared = new ArrayList<PreparedStatement>();
+        for (SyntheticStatement statement : statements) {
+            byte[] id = {};
+            for (PipelinedClient client : clients) {
+                id = client.prepare(statement.text());
             }
+            prepared.addAll(Collections.nCopies(statement.weight(), new PreparedStatement(id, statement)));
         }
+        return prepared;
     }
 
     void removeClient(PipelinedClient client) {
@@ -119,10 +91,13 @@ final class SyntheticLoad {
         }
         batchCount++;
         // Drivers prepare their statements again after a failure, which the parser should not meet interpreted.
-        Statement prepared = drawStatement();
-        var _ = clients.getLast().prepare(prepared.template().formatText(prepared.table()));
+        var _ = clients.getLast()
+                .prepare(drawStatement(batchCount % 2 == 0 ? commonStatements : otherStatements)
+                        .statement()
+                        .text());
+        clients.getFirst().readPages(bindValues(drawStatement(pagedReads)));
         timestampMicros = Math.max(timestampMicros, System.currentTimeMillis() * 1_000);
-        int batchSize = 1 + drawSkewed(MAX_BATCH_SIZE);
+        int batchSize = 1 + SyntheticValue.drawSkewed(random, MAX_BATCH_SIZE);
         for (PipelinedClient client : clients) {
             for (int i = 0; i < batchSize; i++) {
                 addRequest(client);
@@ -145,36 +120,29 @@ final class SyntheticLoad {
         client.execute("SELECT * FROM system.peers WHERE peer = :address", "address", new byte[Integer.BYTES]);
     }
 
-    private Statement drawStatement() {
-        return weightedStatements.get(random.nextInt(weightedStatements.size()));
+    private PreparedStatement drawStatement(List<PreparedStatement> statements) {
+        return statements.get(random.nextInt(statements.size()));
+    }
+
+    private Execution bindValues(PreparedStatement prepared) {
+        return new Execution(prepared.id(), prepared.statement().drawValues(random));
     }
 
     private void addRequest(PipelinedClient client) {
-        Statement statement = drawStatement();
-        String boundColumns = statement.template().boundColumns();
-        var values = new ArrayList<byte[]>(boundColumns.length());
-        for (int i = 0; i < boundColumns.length(); i++) {
-            int columnIndex = COLUMN_NAMES.indexOf(boundColumns.charAt(i));
-            int number = columnIndex == 0 ? drawSkewed(PARTITION_COUNT) : drawSkewed(ROWS_PER_PARTITION);
-            values.add(encodeValue(statement.table().encodings().get(columnIndex), number));
+        boolean isCommon = random.nextInt(REQUESTS_PER_OTHER_REQUEST) > 0;
+        PreparedStatement prepared = drawStatement(isCommon ? commonStatements : otherStatements);
+        if (!isCommon && random.nextInt(OTHER_REQUESTS_PER_BATCH_STATEMENT) == 0) {
+            List<Execution> writes = Stream.generate(() -> bindValues(drawStatement(otherWrites)))
+                    .limit(STATEMENTS_PER_BATCH_STATEMENT)
+                    .toList();
+            client.addBatchStatement(writes, random.nextBoolean(), ++timestampMicros);
+        } else if (!isCommon && random.nextInt(OTHER_REQUESTS_PER_SIMPLE_STATEMENT) == 0) {
+            SyntheticStatement statement = prepared.statement();
+            client.addSimpleStatement(statement.text(), statement.drawValues(random), ++timestampMicros);
+        } else {
+            // A read at QUORUM avoids a replica that is behind, and so never repairs it.
+            boolean isAtAll = random.nextInt(REQUESTS_PER_REQUEST_AT_ALL) == 0;
+            client.addExecution(bindValues(prepared), isAtAll, random.nextInt(8) > 0, ++timestampMicros);
         }
-        // A read at QUORUM avoids a replica that is behind, and so never repairs it.
-        boolean isAtAll = random.nextInt(REQUESTS_PER_REQUEST_AT_ALL) == 0;
-        client.addExecution(statement.id(), values, isAtAll, random.nextInt(8) > 0, ++timestampMicros);
-    }
-
-    /** Returns a number below limit, each power of two about as likely as the next. */
-    private int drawSkewed(int limit) {
-        return (int) Math.pow(limit, random.nextDouble()) - 1;
-    }
-
-    private static byte[] encodeValue(Encoding encoding, int number) {
-        var value = new ByteWriter(2 * Long.BYTES);
-        return switch (encoding) {
-            case INT -> value.writeInt(number).toByteArray();
-            case LONG -> value.writeLong(number).toByteArray();
-            case UUID -> value.writeLong(0x4000).writeLong(number).toByteArray();
-            case TEXT -> (number + "x".repeat(number * 3 % MAX_TEXT_LENGTH)).getBytes(UTF_8);
-        };
     }
 }

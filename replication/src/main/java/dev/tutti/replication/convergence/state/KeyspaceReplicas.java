@@ -21,6 +21,7 @@ import dev.tutti.replication.convergence.state.ReplicaState.Phase;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -111,20 +112,21 @@ public final class KeyspaceReplicas {
         int count = Arrays.stream(countsByState).sum() + admissions.size();
         var newColumns = new ReplicaColumns(count);
         var newReplicas = new ArrayList<RangeReplica>(count);
-        int admissionIndex = 0;
-        for (int range = 0; range < replicasByRange.length; range++) {
+        var ranges = new BitSet(replicasByRange.length);
+        replicas.stream().filter(replica -> !replica.isRetired()).forEach(replica -> ranges.set(replica.range));
+        admissions.forEach(admission -> ranges.set(admission.range()));
+        Iterator<RangeReplica.Admission> remainingAdmissions = admissions.iterator();
+        // A loop in this method, which runs rarely, would be interpreted.
+        ranges.stream().forEach(range -> {
             RangeReplica replica = replicasByRange[range];
-            if (admissionIndex < admissions.size()
-                    && admissions.get(admissionIndex).range() == range) {
-                replica = new RangeReplica(this, admissions.get(admissionIndex++), newColumns, newReplicas.size());
+            if (replica == null) {
+                replica = new RangeReplica(this, remainingAdmissions.next(), newColumns, newReplicas.size());
                 replicasByRange[range] = replica;
-            } else if (replica != null) {
+            } else {
                 replica.moveToRow(newColumns, newReplicas.size());
             }
-            if (replica != null) {
-                newReplicas.add(replica);
-            }
-        }
+            newReplicas.add(replica);
+        });
         replicas = newReplicas;
         columns = newColumns;
         indexDurableWatermarks();

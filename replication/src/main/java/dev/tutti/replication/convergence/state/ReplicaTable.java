@@ -310,24 +310,51 @@ public final class ReplicaTable {
         return keyspace;
     }
 
-    /** Visits only the replicas whose replica sets differ from those of the last epoch. */
+    /**
+     * Visits only the replicas whose replica sets differ from those of the last epoch. This method runs too rarely to
+     * be compiled, so the work per range is in methods of its own; see journal/design/epoch-adoption.md.
+     */
     private boolean updateKeyspace(KeyspaceReplicas keyspace, KeyspaceMetadata definition) {
-        RangeTable<ReplicaSet> previousSets = keyspace.replicaSets;
+        var update = new KeyspaceUpdate(keyspace, definition);
         keyspace.replicaSets = definition.replicaSets();
-        boolean isMember = context.getMetadata().getNode(nodeId) != null;
-        boolean hasNewVersion = false;
-        boolean hasRetirement = false;
-        var admissions = new ArrayList<RangeReplica.Admission>();
-        for (int range : ranges) {
+        Arrays.stream(ranges).forEach(update::updateRange);
+        if (!update.hasRetirement && update.admissions.isEmpty()) {
+            return update.hasNewVersion;
+        }
+        keyspace.setReplicas(update.admissions);
+        keyspace.reclaimObsoleteRanges();
+        update.admissions.forEach(
+                admission -> resetLinks(Objects.requireNonNull(keyspace.getReplica(admission.range()))));
+        return true;
+    }
+
+    /** Applies one epoch to the existing replicas of a keyspace, and collects the new ones. */
+    private final class KeyspaceUpdate {
+        private final KeyspaceReplicas keyspace;
+        private final KeyspaceMetadata definition;
+        private final @Nullable RangeTable<ReplicaSet> previousSets;
+        private final boolean isMember = context.getMetadata().getNode(nodeId) != null;
+        private final List<RangeReplica.Admission> admissions = new ArrayList<>();
+        private boolean hasNewVersion;
+        private boolean hasRetirement;
+
+        KeyspaceUpdate(KeyspaceReplicas keyspace, KeyspaceMetadata definition) {
+            this.keyspace = keyspace;
+            this.definition = definition;
+            previousSets = keyspace.replicaSets;
+        }
+
+        void updateRange(int range) {
             ReplicaSet replicaSet = definition.replicaSets().get(range);
-            if (isMember && previousSets != null && replicaSet.equals(previousSets.get(range))) {
-                continue;
+            // Most epochs keep the instance, and comparing its arrays would miss the processor's cache.
+            if (isMember && previousSets != null && Objects.equals(replicaSet, previousSets.get(range))) {
+                return;
             }
             long admissionEpoch = isMember ? replicaSet.getAdmissionEpoch(nodeId) : -1;
             RangeReplica replica = keyspace.getReplica(range);
             if (replica != null && replica.getAdmissionEpoch() == admissionEpoch) {
                 hasNewVersion |= applyReplicaSet(replica, replicaSet);
-                continue;
+                return;
             }
             if (replica != null) {
                 replica.retire(context.getRandom());
@@ -342,13 +369,6 @@ public final class ReplicaTable {
                 admissions.add(new RangeReplica.Admission(range, replicaSet, admissionEpoch, state, bootNanos));
             }
         }
-        if (!hasRetirement && admissions.isEmpty()) {
-            return hasNewVersion;
-        }
-        keyspace.setReplicas(admissions);
-        keyspace.reclaimObsoleteRanges();
-        admissions.forEach(admission -> resetLinks(Objects.requireNonNull(keyspace.getReplica(admission.range()))));
-        return true;
     }
 
     /** Returns whether the version has changed. */
