@@ -25,11 +25,14 @@ import dev.tutti.replication.request.ConditionalUpdate;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.DataService;
 import dev.tutti.replication.request.ForwardedStatement;
+import dev.tutti.replication.request.LoggedBatch;
 import dev.tutti.replication.request.PartitionPage;
 import dev.tutti.replication.request.RangeScanCommand;
 import dev.tutti.replication.request.ReplicaBinding;
 import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
+import dev.tutti.replication.request.RequestGroup;
+import dev.tutti.replication.request.RequestSettings;
 import dev.tutti.replication.request.WriteAcknowledgement;
 import dev.tutti.replication.request.counter.CounterRowBuilder;
 import dev.tutti.replication.request.counter.CounterUpdate;
@@ -143,6 +146,23 @@ final class InMemoryDataService implements DataService {
     @Override
     public void confirmClock(RequestTime time, long maxLagMicros, RequestCallback<Boolean> callback) {
         callback.onSuccess(true);
+    }
+
+    @Override
+    public void writeBatch(
+            LoggedBatch batch,
+            RequestTime time,
+            ClockDependency clockDependency,
+            ConsistencyLevel consistency,
+            RequestCallback<WriteAcknowledgement> callback) {
+        batch.logListener().run();
+        new RequestGroup<Mutation, WriteAcknowledgement>(
+                        RequestSettings.DEFAULT,
+                        batch.mutations(),
+                        (mutation, answer) -> write(mutation, time, clockDependency, consistency, answer),
+                        () -> callback.onSuccess(WriteAcknowledgement.DURABLE),
+                        callback::onFailure)
+                .start();
     }
 
     @Override

@@ -95,6 +95,7 @@ class OutcomeTest {
             BEGIN BATCH DELETE FROM t WHERE k = 1 AND c = 1; DELETE FROM t WHERE k = 1 AND c = 2 APPLY BATCH | SIMPLE
             BEGIN UNLOGGED BATCH DELETE FROM t WHERE k = 1 APPLY BATCH | SIMPLE
             DELETE FROM t WHERE k IN (1, 2) | UNLOGGED_BATCH
+            BEGIN BATCH DELETE FROM t WHERE k = 1; DELETE FROM t WHERE k = 2 APPLY BATCH | BATCH
             """)
     void namesTheWriteTypeByThePartitionCount(String statement, String expectedType) {
         failPartition(1, new RequestFailure.TimedOut(2, 1, "no answer"));

@@ -208,7 +208,6 @@ class ReadWriteTest {
             SELECT k FROM t GROUP BY k, floor(a, 2) | GROUP BY
             SELECT writetime(m['a']) FROM t | collection's element
             SELECT abs(v) FROM t | function abs
-            BEGIN BATCH DELETE FROM t WHERE k = 1; DELETE FROM t WHERE k = 2; APPLY BATCH | logged batches
             ALTER KEYSPACE ks WITH replication = {'class': 'NetworkTopologyStrategy', 'dc1': 3, 'dc2': 3} | data center
             """)
     void refusesUnsupportedFeaturesByName(String statement, String feature) {

@@ -21,6 +21,7 @@ import dev.tutti.replication.request.ClockDependency;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.DataService;
 import dev.tutti.replication.request.ForwardedStatement;
+import dev.tutti.replication.request.LoggedBatch;
 import dev.tutti.replication.request.PartitionPage;
 import dev.tutti.replication.request.RangeScanCommand;
 import dev.tutti.replication.request.ReplicaBinding;
@@ -126,6 +127,16 @@ final class RequestPathBenchmark implements DataService, ClientChannel {
     @Override
     public void confirmClock(RequestTime time, long maxLagMicros, RequestCallback<Boolean> callback) {
         callback.onSuccess(true);
+    }
+
+    @Override
+    public void writeBatch(
+            LoggedBatch batch,
+            RequestTime time,
+            ClockDependency clockDependency,
+            ConsistencyLevel consistency,
+            RequestCallback<WriteAcknowledgement> callback) {
+        callback.onSuccess(WriteAcknowledgement.DURABLE);
     }
 
     @Override

@@ -18,6 +18,7 @@ import dev.tutti.replication.handover.Handover;
 import dev.tutti.replication.handover.HandoverReceiver;
 import dev.tutti.replication.request.DataService;
 import dev.tutti.replication.request.RequestStatistics;
+import dev.tutti.replication.request.batch.BatchReplayer;
 import dev.tutti.replication.request.dispatch.Coordinator;
 import dev.tutti.replication.request.dispatch.ShardRouter;
 import dev.tutti.replication.request.routing.NodeSuspicions;
@@ -49,6 +50,7 @@ public final class DataNode {
     private final ClusterMember cluster;
     private final List<DataShard> shards;
     private final List<DataService> dataServices;
+    private final List<BatchReplayer> batchReplayers;
     private final SnapshotService snapshots;
     private final RestoreService restores;
 
@@ -59,10 +61,17 @@ public final class DataNode {
         this.shards = shards;
         List<Coordinator> coordinators =
                 shards.stream().map(DataShard::coordinator).toList();
-        dataServices = IntStream.range(0, shards.size())
-                .<DataService>mapToObj(index -> new ShardRouter(
+        List<ShardRouter> routers = IntStream.range(0, shards.size())
+                .mapToObj(index -> new ShardRouter(
                         coordinators, index, cluster.getMetadata().getRangeCount()))
                 .toList();
+        dataServices = List.copyOf(routers);
+        batchReplayers = routers.stream()
+                .map(router -> new BatchReplayer(router.getBatches()))
+                .toList();
+        for (int index = 0; index < shards.size(); index++) {
+            shards.get(index).startRecovery(batchReplayers.get(index));
+        }
         List<ShardContext> contexts = shards.stream().map(DataShard::context).toList();
         snapshots = new SnapshotService(
                 cluster,
@@ -227,6 +236,7 @@ public final class DataNode {
                 shard.coordinator().getStatistics(),
                 shard.transactions().getStatistics(),
                 shard.coordinator().counters().getStatistics(),
+                batchReplayers.get(shards.indexOf(shard)).getStatistics(),
                 shard.context().convergence().getStatus(),
                 shard.context().storageMaintenance().getStatistics())));
     }

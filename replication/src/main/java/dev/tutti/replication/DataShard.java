@@ -3,6 +3,7 @@ package dev.tutti.replication;
 import dev.tutti.cluster.ClusterService;
 import dev.tutti.cluster.admission.RemovalGuard.HeldRanges;
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.InternalTable;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.Rpc;
@@ -11,8 +12,10 @@ import dev.tutti.replication.convergence.recovery.NodeDisk;
 import dev.tutti.replication.hints.HintService;
 import dev.tutti.replication.replica.Replica;
 import dev.tutti.replication.replica.ReplicaServer;
+import dev.tutti.replication.request.batch.BatchReplayer;
 import dev.tutti.replication.request.dispatch.Coordinator;
 import dev.tutti.replication.request.routing.NodeSuspicions;
+import dev.tutti.replication.request.scan.InternalTableScanner;
 import dev.tutti.replication.request.transaction.TransactionCoordinator;
 import dev.tutti.replication.scheduler.PacedScheduler;
 import dev.tutti.replication.snapshot.CutParticipant;
@@ -21,6 +24,7 @@ import dev.tutti.storage.StorageEngine;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -47,6 +51,18 @@ record DataShard(ShardContext context, Coordinator coordinator, TransactionCoord
         var context =
                 new ShardContext(loop, shardLoop.transport(), rpc, cluster, metadata, scheduler, storage, convergence);
         return convergence.start().thenApply(_ -> serve(context, environment, settings, suspicions));
+    }
+
+    /** Starts to finish the ballots and batches that their coordinators have left open. Callable from any thread. */
+    void startRecovery(BatchReplayer batchReplayer) {
+        context.loop().execute(() -> {
+            InternalTableScanner.Listener ballotSettler = transactions.startSettler(coordinator.forwarder());
+            batchReplayer.start();
+            new InternalTableScanner(
+                            context,
+                            Map.of(InternalTable.BALLOTS, ballotSettler, InternalTable.BATCH_LOG, batchReplayer))
+                    .start(coordinator.context().timeoutNanos / 2);
+        });
     }
 
     /** Call this on the shard's loop. */

@@ -1,5 +1,6 @@
 package dev.tutti.simulator;
 
+import dev.tutti.simulator.batch.BatchWorkload;
 import dev.tutti.simulator.cluster.ClusterLayout;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.fault.FaultProfile;
@@ -89,6 +90,12 @@ public final class SeededRun {
         if (runsAdditions) {
             additions.start();
         }
+        var batches = new BatchWorkload(cluster);
+        // With timed disk proofs, a restored image can lose an entry that a majority had.
+        boolean runsBatches = profile != FaultProfile.TIMED_PROOFS && random.nextInt(3) == 0;
+        if (runsBatches) {
+            batches.start();
+        }
         var recovery = new RecoveryCheck(cluster, workload);
         var faults = new FaultSchedule(cluster, profile);
         var statements = new StatementWorkload(cluster);
@@ -128,6 +135,7 @@ public final class SeededRun {
         transactions.stop();
         largeResponses.stop();
         additions.stop();
+        batches.stop();
         recovery.requireConvergence();
         largeResponses.requireRecovery();
         if (runsStatements) {
@@ -140,6 +148,9 @@ public final class SeededRun {
         }
         if (runsAdditions) {
             additions.requireRecovery();
+        }
+        if (runsBatches) {
+            batches.requireRecovery();
         }
         recovery.requireWritesThroughEveryNode();
         if (random.nextInt(RUNS_PER_OUTAGE_CHECK) == 0) {

@@ -35,7 +35,10 @@ public enum ClusterFeature {
     /** A column can be a counter. */
     COUNTERS(5),
     /** Replicas have {@link dev.tutti.cluster.metadata.InternalTable}s, take forwarded statements, and vote on conditional ones. */
-    LIGHTWEIGHT_TRANSACTIONS(5);
+    LIGHTWEIGHT_TRANSACTIONS(5),
+
+    /** Replicas store logged batches, and replay them. */
+    LOGGED_BATCHES(5);
 
     private final int minProtocolVersion;
 

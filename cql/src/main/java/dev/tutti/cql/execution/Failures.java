@@ -8,9 +8,11 @@ import dev.tutti.replication.request.RequestFailure;
 
 /** Converts a coordinator's failures to protocol errors that make the same guarantees. */
 public final class Failures {
-    /** The kinds of write that an error names. BATCH is absent: it promises that a batch log will finish the write. */
+    /** The kinds of write that an error names. BATCH promises that the batch log will finish the write. */
     public enum WriteType {
         SIMPLE,
+        BATCH,
+        BATCH_LOG,
         UNLOGGED_BATCH,
         CAS,
         COUNTER

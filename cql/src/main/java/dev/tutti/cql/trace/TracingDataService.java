@@ -8,6 +8,7 @@ import dev.tutti.replication.request.ClockDependency;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.DataService;
 import dev.tutti.replication.request.ForwardedStatement;
+import dev.tutti.replication.request.LoggedBatch;
 import dev.tutti.replication.request.PartitionPage;
 import dev.tutti.replication.request.RangeScanCommand;
 import dev.tutti.replication.request.ReplicaBinding;
@@ -47,6 +48,22 @@ public record TracingDataService(DataService delegate, RequestTrace trace) imple
                 clockDependency,
                 consistency,
                 new TracingCallback<>(trace, callback, _ -> "The write to" + target + " is durable"));
+    }
+
+    @Override
+    public void writeBatch(
+            LoggedBatch batch,
+            RequestTime time,
+            ClockDependency clockDependency,
+            ConsistencyLevel consistency,
+            RequestCallback<WriteAcknowledgement> callback) {
+        trace.recordEvent("Logging a batch of " + batch.mutations().size() + " partitions");
+        delegate.writeBatch(
+                batch,
+                time,
+                clockDependency,
+                consistency,
+                new TracingCallback<>(trace, callback, _ -> "The batch is durable"));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.tutti.cql.write;
 
+import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
@@ -13,6 +14,7 @@ import dev.tutti.cql.schema.Table;
 import dev.tutti.replication.request.ClockDependency;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.ForwardedStatement;
+import dev.tutti.replication.request.LoggedBatch;
 import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
 import dev.tutti.replication.request.WriteAcknowledgement;
@@ -20,6 +22,7 @@ import dev.tutti.replication.request.counter.CounterUpdate;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +34,7 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
     private static final int MAX_IN_FLIGHT_MUTATION_COUNT = 256;
 
     private static final long MUTATION_OVERHEAD_BYTES = 100;
+    private static final long LOGGED_MUTATION_OVERHEAD_BYTES = 16;
 
     /** Bounds the work of statements whose IN relations multiply. */
     private static final int MAX_ROW_COUNT = 100_000;
@@ -54,6 +58,7 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
     private boolean isBackdated;
     private boolean hasCounters;
     private boolean isSending;
+    private boolean isLogged;
     private boolean mayBeApplied;
     private @Nullable RequestFailure failure;
 
@@ -167,12 +172,40 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
             mergeByPartition();
         }
         if (isLoggedBatch && mutations.size() > 1) {
-            throw CqlException.unsupported("logged batches over several partitions (this one has " + mutations.size()
-                    + "): use an UNLOGGED batch, which is atomic per partition");
-        }
-        if (attempt.tryBeginWrite()) {
+            sendLoggedBatch();
+        } else if (attempt.tryBeginWrite()) {
             sendMutations();
         }
+    }
+
+    private void sendLoggedBatch() {
+        long entryByteCount = byteCount + mutations.size() * LOGGED_MUTATION_OVERHEAD_BYTES;
+        checkByteCount(attempt, entryByteCount);
+        // The entry, and its rows in each keyspace.
+        attempt.reserveBytes(entryByteCount * (1 + countKeyspaces()));
+        if (attempt.tryBeginWrite()) {
+            mutations.forEach(
+                    mutation -> attempt.getContext().recordAccess(mutation.key().token()));
+            var batch = new LoggedBatch(
+                    mutations,
+                    attempt.getPlannedMetadata().getEpoch(),
+                    attempt.getShard().getSettings().allowChangesWithSilentNodes(),
+                    () -> isLogged = true);
+            // One answer stands for all mutations.
+            sentCount = mutations.size();
+            answeredCount = sentCount - 1;
+            attempt.getDataService().writeBatch(batch, attempt.getTime(), getClockDependency(), consistency, this);
+        }
+    }
+
+    private long countKeyspaces() {
+        return mutations.stream()
+                .map(mutation ->
+                        attempt.getPlannedMetadata().getTable(mutation.key().tableId()))
+                .filter(Objects::nonNull)
+                .mapToInt(TableMetadata::keyspaceId)
+                .distinct()
+                .count();
     }
 
     private void mergeByPartition() {
@@ -252,24 +285,34 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
     }
 
     private void respond() {
-        var writeType = hasCounters
-                ? Failures.WriteType.COUNTER
-                : mutations.size() > 1 ? Failures.WriteType.UNLOGGED_BATCH : Failures.WriteType.SIMPLE;
+        Failures.WriteType writeType = getWriteType();
         if (failure == null) {
             attempt.completeWrite(writeType);
             return;
         }
-        RequestFailure reported = failure;
         if (!mayBeApplied) {
             attempt.recordNothingApplied();
             if (failure instanceof RequestFailure.OutdatedPlan) {
                 attempt.retry(RetryReason.OUTDATED_PLAN);
             }
-        } else if (!failure.isOutcomeUnknown()) {
-            int requiredCount = failure instanceof RequestFailure.Unavailable refusal ? refusal.requiredCount() : 1;
-            reported = new RequestFailure.Failed(
-                    requiredCount, 0, 1, "some partitions were written and one was refused: " + failure.message());
         }
+        RequestFailure reported = mayBeApplied ? failure.toUnknownOutcome("some partitions were written") : failure;
         attempt.fail(Failures.toWriteError(attempt, reported, writeType));
+    }
+
+    private Failures.WriteType getWriteType() {
+        if (hasCounters) {
+            return Failures.WriteType.COUNTER;
+        }
+        if (mutations.size() <= 1) {
+            return Failures.WriteType.SIMPLE;
+        }
+        if (isLogged) {
+            return Failures.WriteType.BATCH;
+        }
+        // Drivers repeat a statement after BATCH_LOG even if it is not idempotent, and the entry may yet be replayed.
+        return isLoggedBatch && listPaths == null && listEdits == null && !attempt.hasTimeFunction()
+                ? Failures.WriteType.BATCH_LOG
+                : Failures.WriteType.UNLOGGED_BATCH;
     }
 }

@@ -61,7 +61,7 @@ final class StatementGenerator {
         isSinglePartition = isChosen(50);
         partitionIndex = random.nextInt(1_000);
         boolean hasTimestamp = isChosen(30);
-        String header = (isSinglePartition ? "BEGIN BATCH " : "BEGIN UNLOGGED BATCH ")
+        String header = (isChosen(50) ? "BEGIN BATCH " : "BEGIN UNLOGGED BATCH ")
                 + (hasTimestamp ? "USING TIMESTAMP " + bind(String.valueOf(generateTimestamp())) + " " : "");
         return header + String.join("; ", repeat(1, 4, () -> generateWrite(!hasTimestamp))) + " APPLY BATCH";
     }

@@ -90,8 +90,9 @@ final class UnrepairedScan implements AutoCloseable {
                 return new Batch(partitions, droppedKeys, oversizeKeys, true);
             }
             PartitionKey key = scanner.getPartitionKey();
-            // A proposal that is not committed has not been acknowledged either.
-            if (InternalTable.findKind(key.tableId()) == InternalTable.BALLOTS) {
+            // A proposal that is not committed has not been acknowledged either, and a batch that only this node has
+            // logged has not begun.
+            if (InternalTable.findKind(key.tableId()) != null) {
                 continue;
             }
             TableMetadata table = metadata.getTable(key.tableId());

@@ -1,6 +1,7 @@
 package dev.tutti.replication.replica;
 
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.InternalTable;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
@@ -20,6 +21,7 @@ import dev.tutti.storage.WriteCallback;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether one shard may apply a write or answer a read, and does so. Confined to the shard's event loop. */
@@ -32,6 +34,8 @@ public final class Replica {
     private final RecentWrites recentWrites = new RecentWrites();
     private final ResponseBarrier barrier = new ResponseBarrier();
 
+    private Consumer<Mutation> batchLogListener = _ -> {};
+
     public Replica(ShardContext shard) {
         this.shard = shard;
         convergence = shard.convergence();
@@ -40,6 +44,11 @@ public final class Replica {
 
     public ResponseBarrier getBarrier() {
         return barrier;
+    }
+
+    /** Sets what receives each write to {@link InternalTable#BATCH_LOG} once it is durable. */
+    public void setBatchLogListener(Consumer<Mutation> listener) {
+        batchLogListener = listener;
     }
 
     /** Applies a live write or a hint. OK means that it is durable and that the acknowledgement may count. */
@@ -171,6 +180,9 @@ public final class Replica {
         @Override
         public void onDurable() {
             recentWrites.recordCompletion(mutation);
+            if (InternalTable.findKind(mutation.key().tableId()) == InternalTable.BATCH_LOG) {
+                batchLogListener.accept(mutation);
+            }
             long nowNanos = shard.getMonotonicNanos();
             shard.scheduler().recordLatency(nowNanos, nowNanos - startNanos);
             sendAcknowledgement(fence, keyspaceId, mutation.key(), range, responder);

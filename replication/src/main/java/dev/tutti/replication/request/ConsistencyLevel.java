@@ -1,7 +1,13 @@
 package dev.tutti.replication.request;
 
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.QuorumPolicy;
 import dev.tutti.cluster.metadata.ReplicaSet;
+import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.Tokens;
+import org.jspecify.annotations.Nullable;
 
 /** How many of a range's replicas must answer a request. */
 public enum ConsistencyLevel {
@@ -13,6 +19,43 @@ public enum ConsistencyLevel {
 
     public QuorumPolicy createPolicy(ReplicaSet replicas, int factor) {
         return QuorumPolicy.forRequests(replicas, factor, this::getRequiredCount);
+    }
+
+    /** A cluster with fewer nodes than a quorum of the replication factor has no QUORUM, but has a majority of its replicas. */
+    public static ConsistencyLevel findMajority(ClusterMetadata metadata, PartitionKey key) {
+        KeyspaceMetadata keyspace = findKeyspace(metadata, key);
+        if (keyspace == null) {
+            return QUORUM;
+        }
+        ReplicaSet replicas = keyspace.replicaSets().get(Tokens.getRange(key.token(), metadata.getRangeCount()));
+        int replicaCount = replicas.current().length;
+        if (replicas.isMoving()
+                || replicaCount
+                        >= QUORUM.getRequiredCount(keyspace.replication().factor())) {
+            return QUORUM;
+        }
+        return switch (QUORUM.getRequiredCount(replicaCount)) {
+            case 1 -> ONE;
+            case 2 -> TWO;
+            case 3 -> THREE;
+            default -> QUORUM;
+        };
+    }
+
+    /** Returns the stronger of this level and {@link #findMajority}. */
+    public ConsistencyLevel raiseToMajority(ClusterMetadata metadata, PartitionKey key) {
+        KeyspaceMetadata keyspace = findKeyspace(metadata, key);
+        if (this == ALL || this == QUORUM || keyspace == null) {
+            return this;
+        }
+        ConsistencyLevel majority = findMajority(metadata, key);
+        int factor = keyspace.replication().factor();
+        return getRequiredCount(factor) > majority.getRequiredCount(factor) ? this : majority;
+    }
+
+    private static @Nullable KeyspaceMetadata findKeyspace(ClusterMetadata metadata, PartitionKey key) {
+        TableMetadata table = metadata.getTable(key.tableId());
+        return table == null ? null : metadata.getKeyspace(table.keyspaceId());
     }
 
     public int getRequiredCount(int replicaCount) {

@@ -34,6 +34,17 @@ public interface DataService {
             RequestCallback<WriteAcknowledgement> callback);
 
     /**
+     * Like {@link #write}, for mutations that are applied all or not at all, without isolation. Each needs a majority of
+     * its replicas at any consistency level.
+     */
+    void writeBatch(
+            LoggedBatch batch,
+            RequestTime time,
+            ClockDependency clockDependency,
+            ConsistencyLevel consistency,
+            RequestCallback<WriteAcknowledgement> callback);
+
+    /**
      * Returns the merge of the replicas' answers, once it is durable on as many replicas as consistency requires. The
      * result shows each write whole, but may end at a {@link ReadResult#boundary} before it has enough live rows.
      *

@@ -10,6 +10,17 @@ public sealed interface RequestFailure {
         return this instanceof TimedOut || this instanceof Failed;
     }
 
+    /** Returns the failure of a larger request, which may have had an effect because of earlierEffect. */
+    default RequestFailure toUnknownOutcome(String earlierEffect) {
+        return isOutcomeUnknown()
+                ? this
+                : new Failed(
+                        this instanceof Unavailable refusal ? refusal.requiredCount() : 1,
+                        0,
+                        1,
+                        earlierEffect + " and one was refused: " + message());
+    }
+
     /** Nothing was sent: too few replicas are alive. */
     record Unavailable(int requiredCount, int aliveCount, String message) implements RequestFailure {}
 

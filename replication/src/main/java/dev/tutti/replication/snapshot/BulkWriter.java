@@ -1,21 +1,16 @@
 package dev.tutti.replication.snapshot;
 
 import dev.tutti.cluster.ClusterService;
-import dev.tutti.cluster.metadata.ClusterMetadata;
-import dev.tutti.cluster.metadata.KeyspaceMetadata;
-import dev.tutti.cluster.metadata.ReplicaSet;
-import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.time.RequestTime;
 import dev.tutti.core.data.AtomCursor;
 import dev.tutti.core.data.Mutation;
-import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RowListWriter;
-import dev.tutti.core.data.Tokens;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.replication.request.ClockDependency;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.DataService;
 import dev.tutti.replication.request.RequestFailure;
+import dev.tutti.replication.request.RequestFuture;
 import dev.tutti.replication.request.WriteAcknowledgement;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
@@ -72,7 +67,12 @@ public record BulkWriter(EventLoop loop, DataService data, ClusterService cluste
             if (time == null) {
                 callback.onFailure(RequestFailure.NotCoordinating.UNTRUSTED_CLOCK);
             } else {
-                data.write(mutation, time, ClockDependency.NONE, chooseConsistency(mutation.key()), callback);
+                data.write(
+                        mutation,
+                        time,
+                        ClockDependency.NONE,
+                        ConsistencyLevel.findMajority(cluster.getMetadata(), mutation.key()),
+                        callback);
             }
         });
         // A replica may still hold the rows of the failed attempt, which the next one would assign another HLC time.
@@ -81,29 +81,5 @@ public record BulkWriter(EventLoop loop, DataService data, ClusterService cluste
                 : attempt.exceptionallyCompose(_ -> loop.delay(FIRST_RETRY_DELAY_NANOS << failureCount)
                         .thenCompose(_ -> write(
                                 new Mutation(mutation.key(), mutation.rows().clone()), failureCount + 1)));
-    }
-
-    /** A cluster with fewer nodes than a quorum of the replication factor has no QUORUM, but has a majority of its replicas. */
-    private ConsistencyLevel chooseConsistency(PartitionKey key) {
-        ClusterMetadata latest = cluster.getMetadata();
-        TableMetadata table = latest.getTable(key.tableId());
-        KeyspaceMetadata keyspace = table == null ? null : latest.getKeyspace(table.keyspaceId());
-        if (keyspace == null) {
-            return ConsistencyLevel.QUORUM;
-        }
-        ReplicaSet replicas = keyspace.replicaSets().get(Tokens.getRange(key.token(), latest.getRangeCount()));
-        int replicaCount = replicas.current().length;
-        if (replicas.isMoving()
-                || replicaCount
-                        >= ConsistencyLevel.QUORUM.getRequiredCount(
-                                keyspace.replication().factor())) {
-            return ConsistencyLevel.QUORUM;
-        }
-        return switch (ConsistencyLevel.QUORUM.getRequiredCount(replicaCount)) {
-            case 1 -> ConsistencyLevel.ONE;
-            case 2 -> ConsistencyLevel.TWO;
-            case 3 -> ConsistencyLevel.THREE;
-            default -> ConsistencyLevel.QUORUM;
-        };
     }
 }

@@ -1,5 +1,6 @@
 package dev.tutti.replication.transfer;
 
+import dev.tutti.cluster.metadata.InternalTable;
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.data.Mutation;
@@ -33,6 +34,9 @@ final class RowImporter implements WriteCallback {
 
     /** The last partition in ingest. Written by the slice that appends it. */
     private @Nullable PartitionKey stagedKey;
+
+    /** Written like stagedKey. */
+    private boolean mayHaveInternalRows;
 
     private long ingestBytes;
     private long receivedBytes;
@@ -119,6 +123,7 @@ final class RowImporter implements WriteCallback {
     }
 
     IncomingFile receiveFile(ShippedFile description) {
+        mayHaveInternalRows = true;
         return getIngest().receiveFile(description);
     }
 
@@ -152,6 +157,7 @@ final class RowImporter implements WriteCallback {
     /** Completes once every applied row is durable and visible. */
     CompletableFuture<Void> finish() {
         return commitFile().thenCompose(_ -> context.storage().awaitDurable()).thenRun(() -> {
+            countImport();
             if (writeFailure != null) {
                 throw new TransferException("a received row did not become durable: " + writeFailure);
             }
@@ -161,7 +167,15 @@ final class RowImporter implements WriteCallback {
     /** Drops what is staged. The future completes once no row of this transfer can still become visible. */
     CompletableFuture<Void> close() {
         abortFile();
-        return context.storage().awaitDurable();
+        return context.storage().awaitDurable().thenRun(this::countImport);
+    }
+
+    private void countImport() {
+        context.counters().internalImportCount += mayHaveInternalRows ? 1 : 0;
+    }
+
+    private void recordKey(PartitionKey key) {
+        mayHaveInternalRows |= InternalTable.findKind(key.tableId()) != null;
     }
 
     @Override
@@ -196,6 +210,7 @@ final class RowImporter implements WriteCallback {
         while (input.hasRemaining()) {
             PartitionKey key = PartitionKey.readFrom(input);
             stagedKey = key;
+            recordKey(key);
             int rowsLength = input.readVarInt();
             file.append(key, input.array(), input.skip(rowsLength), rowsLength);
         }
@@ -217,6 +232,7 @@ final class RowImporter implements WriteCallback {
         guard.checkImport(sourcePosition);
         for (int count = 0; count < MAX_WRITES_PER_SLICE && (refusedWrite != null || input.hasRemaining()); count++) {
             Mutation mutation = refusedWrite != null ? refusedWrite : readMutation(input);
+            recordKey(mutation.key());
             WriteAdmission admission = usesReserve
                     ? context.storage().writeUrgently(mutation, this)
                     : context.storage().write(mutation, this);

@@ -6,6 +6,12 @@ public final class TransferCounters {
     long sentRowBytes;
     long sentDigestBytes;
     long receivedRowCount;
+    long internalImportCount;
+
+    /** Returns the number of ended transfers that may have brought rows of an {@link dev.tutti.cluster.metadata.InternalTable}. */
+    public long getInternalImportCount() {
+        return internalImportCount;
+    }
 
     /** Returns the row bytes read from storage, the audit excluded. */
     public long getScannedBytes() {

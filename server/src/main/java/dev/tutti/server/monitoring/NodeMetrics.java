@@ -8,6 +8,7 @@ import dev.tutti.cql.RequestObserver.RequestKind;
 import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.replication.convergence.ConvergenceStatus.Counters;
 import dev.tutti.replication.hints.HintCause;
+import dev.tutti.replication.request.BatchStatistics;
 import dev.tutti.replication.request.ConfirmationOutcome;
 import dev.tutti.replication.request.RequestStatistics;
 import dev.tutti.replication.request.TransactionStatistics;
@@ -90,6 +91,7 @@ final class NodeMetrics {
         collector.addCoordinatorMetrics();
         collector.addTransactionMetrics();
         collector.addCounterWriterMetrics();
+        collector.addBatchMetrics();
         collector.addConvergenceMetrics();
         collector.addStorageMetrics();
         collector.addBlockMetrics(node.server().blockLoaders());
@@ -253,6 +255,25 @@ final class NodeMetrics {
                 "paxos_proposals_recovered",
                 "Unfinished conditional updates that a later round committed",
                 sumTransactions(TransactionStatistics::recoveredProposalCount));
+    }
+
+    private void addBatchMetrics() {
+        addCounter(
+                "batches_logged",
+                "Logged batches that this node coordinated",
+                node.sumBatches(BatchStatistics::loggedCount));
+        addCounter(
+                "batches_replayed",
+                "Batches that it finished in place of their coordinator",
+                node.sumBatches(BatchStatistics::replayedCount));
+        addGauge(
+                "batches_overdue",
+                "Stored batches whose replay has not succeeded yet",
+                node.sumBatches(BatchStatistics::overdueCount));
+        addGauge(
+                "batches_abandoned",
+                "Stored batches that became too old for a replay, and may be partial",
+                node.sumBatches(BatchStatistics::abandonedCount));
     }
 
     private void addCounterWriterMetrics() {

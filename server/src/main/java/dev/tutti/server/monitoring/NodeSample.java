@@ -3,6 +3,7 @@ package dev.tutti.server.monitoring;
 import dev.tutti.cluster.MembershipStatus;
 import dev.tutti.replication.ShardStatus;
 import dev.tutti.replication.convergence.ConvergenceStatus;
+import dev.tutti.replication.request.BatchStatistics;
 import dev.tutti.server.api.NodeReport;
 import dev.tutti.server.api.Transfer;
 import java.time.Duration;
@@ -85,6 +86,10 @@ record NodeSample(
                 findWarnings().stream().distinct().limit(MAX_WARNING_COUNT).toList());
     }
 
+    long sumBatches(ToLongFunction<BatchStatistics> value) {
+        return sumShards(shard -> value.applyAsLong(shard.batches()));
+    }
+
     List<Transfer> listMoves() {
         return Transfer.combineByKeyspace(shards.stream()
                 .flatMap(shard -> convertTransfers(shard.convergence().moves()).stream()));
@@ -120,6 +125,10 @@ record NodeSample(
     private List<String> findWarnings() {
         var warnings = new ArrayList<String>();
         cluster.pendingDataLosses().forEach(loss -> warnings.add(loss.formatWarning()));
+        if (sumBatches(BatchStatistics::abandonedCount) > 0) {
+            warnings.add(
+                    "a logged batch may be partial, because an outage outlasted half the grace period of one of its tables; the log of one of its replicas names the partitions");
+        }
         if (isDiskFull()) {
             warnings.add("the disk is full, so writes are refused; free space or add nodes");
         }

@@ -9,6 +9,7 @@ import dev.tutti.replication.request.ClockDependency;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.DataService;
 import dev.tutti.replication.request.ForwardedStatement;
+import dev.tutti.replication.request.LoggedBatch;
 import dev.tutti.replication.request.PartitionPage;
 import dev.tutti.replication.request.RangeScanCommand;
 import dev.tutti.replication.request.ReplicaBinding;
@@ -67,6 +68,17 @@ final class PartitionSampler implements DataService {
     @Override
     public void confirmClock(RequestTime time, long maxLagMicros, RequestCallback<Boolean> callback) {
         delegate.confirmClock(time, maxLagMicros, callback);
+    }
+
+    @Override
+    public void writeBatch(
+            LoggedBatch batch,
+            RequestTime time,
+            ClockDependency clockDependency,
+            ConsistencyLevel consistency,
+            RequestCallback<WriteAcknowledgement> callback) {
+        batch.mutations().forEach(mutation -> recordAccess(mutation.key()));
+        delegate.writeBatch(batch, time, clockDependency, consistency, callback);
     }
 
     @Override

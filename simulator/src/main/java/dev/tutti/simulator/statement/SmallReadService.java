@@ -8,6 +8,7 @@ import dev.tutti.replication.request.ClockDependency;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.DataService;
 import dev.tutti.replication.request.ForwardedStatement;
+import dev.tutti.replication.request.LoggedBatch;
 import dev.tutti.replication.request.PartitionPage;
 import dev.tutti.replication.request.RangeScanCommand;
 import dev.tutti.replication.request.ReplicaBinding;
@@ -40,6 +41,16 @@ public record SmallReadService(DataService delegate, Executor readExecutor) impl
     public void listPartitions(
             RangeScanCommand command, ConsistencyLevel consistency, RequestCallback<PartitionPage> callback) {
         delegate.listPartitions(command, consistency, callback);
+    }
+
+    @Override
+    public void writeBatch(
+            LoggedBatch batch,
+            RequestTime time,
+            ClockDependency clockDependency,
+            ConsistencyLevel consistency,
+            RequestCallback<WriteAcknowledgement> callback) {
+        delegate.writeBatch(batch, time, clockDependency, consistency, callback);
     }
 
     @Override

@@ -6,20 +6,15 @@ import static dev.tutti.testkit.history.RegisterHistory.NO_HOLDER;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.InternalTable;
 import dev.tutti.cluster.metadata.TableMetadata;
-import dev.tutti.core.data.AtomCursor;
-import dev.tutti.core.data.Atoms;
 import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.simulator.cluster.InternalTableInspector;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.statement.CqlClient;
 import dev.tutti.simulator.statement.CqlResponse;
 import dev.tutti.simulator.statement.FrontEnds;
-import dev.tutti.storage.PartitionScanner;
-import dev.tutti.storage.ScanRequest;
-import dev.tutti.storage.StorageException;
 import dev.tutti.testkit.history.RegisterHistory;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -103,30 +98,8 @@ public final class TransactionWorkload {
 
     /** Describes a promise or a proposal that some replica stores without its commit marker. */
     public static Optional<String> findOpenBallot(SimulatedCluster cluster) {
-        ClusterMetadata metadata = cluster.getLatestMetadata();
-        List<Integer> tableIds = metadata.getTables().stream()
-                .map(table -> InternalTable.BALLOTS.getTableId(table.id()))
-                .toList();
-        var ranges = new BitSet();
-        ranges.set(0, metadata.getRangeCount());
-        var request = new ScanRequest(tableIds, ranges, ScanRequest.ALL_HLC_TIMES, null);
-        for (SimulatedNode node : cluster.listNodes(SimulatedNode::isServing)) {
-            for (int shard = 0; shard < node.getShardCount(); shard++) {
-                try (PartitionScanner scanner =
-                        node.getDataNode().getShard(shard).transferStore().openScanner(request)) {
-                    while (scanner.nextPartition()) {
-                        while (scanner.nextRow()) {
-                            if (new AtomCursor().reset(scanner.getRow()).nextFromColumn(Atoms.FIRST_USER_COLUMN)) {
-                                return Optional.of("a ballot stays open: " + scanner.getPartitionKey() + " at " + node);
-                            }
-                        }
-                    }
-                } catch (StorageException e) {
-                    return Optional.of("a scan fails: " + e.getMessage());
-                }
-            }
-        }
-        return Optional.empty();
+        return InternalTableInspector.findCell(cluster, InternalTable.BALLOTS, _ -> true)
+                .map(location -> "a ballot stays open: " + location);
     }
 
     private static int getTableId(ClusterMetadata metadata) {

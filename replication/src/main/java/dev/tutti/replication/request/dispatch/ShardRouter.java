@@ -15,6 +15,7 @@ import dev.tutti.replication.request.ClockDependency;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.DataService;
 import dev.tutti.replication.request.ForwardedStatement;
+import dev.tutti.replication.request.LoggedBatch;
 import dev.tutti.replication.request.PartitionPage;
 import dev.tutti.replication.request.RangeScanCommand;
 import dev.tutti.replication.request.ReplicaBinding;
@@ -25,6 +26,7 @@ import dev.tutti.replication.request.RequestTrace;
 import dev.tutti.replication.request.WriteAcknowledgement;
 import dev.tutti.replication.request.attempt.AdmissionQueue;
 import dev.tutti.replication.request.attempt.CoordinatorContext;
+import dev.tutti.replication.request.batch.BatchCoordinator;
 import dev.tutti.replication.request.clock.ExpiryGuard;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -47,6 +49,7 @@ public final class ShardRouter implements DataService {
     private final AdmissionQueue<PartitionPage> rangeScans;
     private final Link[] links;
     private final int rangeCount;
+    private final BatchCoordinator batches;
     private final @Nullable TableDensity[] densities = new TableDensity[DENSITY_SLOT_COUNT];
 
     public ShardRouter(List<Coordinator> coordinators, int homeShard, int rangeCount) {
@@ -64,6 +67,11 @@ public final class ShardRouter implements DataService {
                         new BatchingExecutor(homeLoop, owner.context().shard.loop()),
                         new BatchingExecutor(owner.context().shard.loop(), homeLoop)))
                 .toArray(Link[]::new);
+        batches = new BatchCoordinator(home, this);
+    }
+
+    public BatchCoordinator getBatches() {
+        return batches;
     }
 
     @Override
@@ -80,6 +88,16 @@ public final class ShardRouter implements DataService {
                 case UNANSWERED -> callback.onFailure(UNCONFIRMED_CLOCK);
             }
         });
+    }
+
+    @Override
+    public void writeBatch(
+            LoggedBatch batch,
+            RequestTime time,
+            ClockDependency clockDependency,
+            ConsistencyLevel consistency,
+            RequestCallback<WriteAcknowledgement> callback) {
+        batches.write(batch, time, clockDependency, consistency, callback);
     }
 
     @Override

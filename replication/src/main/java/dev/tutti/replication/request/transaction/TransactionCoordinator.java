@@ -24,6 +24,7 @@ import dev.tutti.replication.request.forward.ForwardingServer;
 import dev.tutti.replication.request.forward.StatementForwarder;
 import dev.tutti.replication.request.read.ReadCoordinator;
 import dev.tutti.replication.request.routing.Route;
+import dev.tutti.replication.request.scan.InternalTableScanner;
 import dev.tutti.replication.request.write.WriteCoordinator;
 import java.util.HashMap;
 import java.util.Map;
@@ -67,13 +68,19 @@ public final class TransactionCoordinator implements ForwardedHandler {
                 context.shard.loop(), context.settings.getMaxStartedBytes(), context.settings.timeout());
     }
 
-    /** Starts to serve statements and votes, and to settle the ballots that stay open. */
+    /** Starts to serve statements and votes. */
     public void start(StatementForwarder forwarder, ReplicaServer replicaServer) {
         forwarder.getLocalServer().setHandler(ForwardedStatement.Kind.CONDITIONAL_UPDATE, this);
         forwarder.getLocalServer().setHandler(ForwardedStatement.Kind.SERIAL_READ, this);
         replicaServer.serveOperations(MessageType.VOTE_REQUEST, transactions.acceptor()::decodeOperation);
-        new BallotSettler(transactions.shard(), transactions.acceptor(), forwarder, transactions.context().timeoutNanos)
-                .start();
+    }
+
+    /** Starts to settle the ballots that stay open, and returns the recipient of those that a scan finds. */
+    public InternalTableScanner.Listener startSettler(StatementForwarder forwarder) {
+        var settler = new BallotSettler(
+                transactions.shard(), transactions.acceptor(), forwarder, transactions.context().timeoutNanos);
+        settler.start();
+        return settler;
     }
 
     public TransactionStatistics getStatistics() {

@@ -57,6 +57,24 @@ class OpenBallotTest {
     }
 
     @Test
+    void settlesABallotThatOnlyRepairHasBrought() {
+        var paxos = new PaxosScenario(false, 3_600);
+        // The scans that follow the start and the creation of the table.
+        paxos.simulation.runFor(TIMEOUT);
+        paxos.hold(isOfKind(Kind.PREPARE));
+        var _ = paxos.startClaim(paxos.first, "a", 1);
+        paxos.resumeRepair();
+        paxos.scenario.converge();
+        paxos.first.getMachine().killProcess();
+        paxos.holdNothing();
+        assertThat(TransactionWorkload.findOpenBallot(paxos.scenario.cluster)).isPresent();
+
+        paxos.simulation.runFor(TIMEOUT.multipliedBy(4));
+
+        assertThat(TransactionWorkload.findOpenBallot(paxos.scenario.cluster)).isEmpty();
+    }
+
+    @Test
     void waitsForRepairBeforeItVoidsAProposalThatIsBackdated() {
         var paxos = new PaxosScenario(false, 5);
         paxos.hold(isOfKind(Kind.COMMIT));

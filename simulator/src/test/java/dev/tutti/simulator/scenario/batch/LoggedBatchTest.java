@@ -1,0 +1,304 @@
+package dev.tutti.simulator.scenario.batch;
+
+import static dev.tutti.replication.request.ConsistencyLevel.ONE;
+import static dev.tutti.replication.request.ConsistencyLevel.QUORUM;
+import static dev.tutti.simulator.scenario.batch.BatchScenario.FIRST_TABLE;
+import static dev.tutti.simulator.scenario.batch.BatchScenario.LONG_GRACE_SECONDS;
+import static dev.tutti.simulator.scenario.batch.BatchScenario.SECOND_TABLE;
+import static dev.tutti.simulator.scenario.batch.BatchScenario.formatBatch;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.cluster.metadata.InternalTable;
+import dev.tutti.core.runtime.MessageType;
+import dev.tutti.cql.protocol.ErrorCode;
+import dev.tutti.replication.DataNode;
+import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.simulator.batch.BatchWorkload;
+import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.simulator.statement.CqlResponse;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+/** One scenario per rule of docs/internals/batches.md. */
+class LoggedBatchTest {
+    private static final String BATCH = formatBatch(FIRST_TABLE, SECOND_TABLE);
+    private static final int SHORT_GRACE_SECONDS = 40;
+
+    @Test
+    void finishesTheBatchOfACoordinatorThatStaysDown() {
+        var batches = new BatchScenario();
+        batches.interruptBatch(QUORUM, BATCH, SECOND_TABLE);
+        assertThat(batches.readValues(FIRST_TABLE, SECOND_TABLE)).containsExactly(1);
+
+        batches.simulation.runFor(Duration.ofSeconds(8));
+
+        assertThat(batches.readValues(FIRST_TABLE, SECOND_TABLE)).containsExactly(1, 1);
+        assertThat(BatchWorkload.findOpenEntry(batches.cluster)).isEmpty();
+    }
+
+    @Test
+    void keepsTheEntryUntilEveryPartitionHasAMajorityEvenAtOne() {
+        var batches = new BatchScenario();
+        batches.interruptBatch(ONE, BATCH, SECOND_TABLE);
+
+        batches.waitForReplays();
+
+        assertThat(batches.readValues(FIRST_TABLE, SECOND_TABLE)).containsExactly(1, 1);
+    }
+
+    @Test
+    void logsOnePartitionKeyOfTwoTables() {
+        var batches = new BatchScenario();
+        batches.drop(BatchScenario::isLogWrite);
+
+        assertThat(batches.start(QUORUM, formatBatch(FIRST_TABLE, FIRST_TABLE))
+                        .resultNow()
+                        .isSuccess())
+                .isTrue();
+        assertThat(batches.start(ONE, BATCH)).isNotDone();
+        assertThat(batches.readValues(SECOND_TABLE)).isEmpty();
+    }
+
+    @Test
+    void finishesABatchAfterAPowerLossOfAllNodes() {
+        var batches = new BatchScenario();
+        batches.interruptBatch(QUORUM, BATCH, SECOND_TABLE);
+        batches.cluster.getNodes().forEach(node -> node.getMachine().losePower());
+        batches.cluster.getNodes().forEach(SimulatedNode::start);
+        batches.scenario.converge();
+
+        batches.waitForReplays();
+    }
+
+    @Test
+    void replaysAnEntryOfManyChunks() {
+        var batches = new BatchScenario();
+        String padding = "x".repeat(1_200_000);
+        batches.interruptBatch(
+                QUORUM,
+                BATCH.replaceFirst("v\\) VALUES \\(1, 1", "v, padding) VALUES (1, 1, '" + padding + "'"),
+                SECOND_TABLE);
+
+        batches.waitForReplays();
+
+        assertThat(batches.readValues(FIRST_TABLE, SECOND_TABLE)).containsExactly(1, 1);
+    }
+
+    @Test
+    void replaysWithTheOriginalTimestamps() {
+        var batches = new BatchScenario();
+        batches.interruptBatch(QUORUM, BATCH, SECOND_TABLE);
+        batches.execute("DELETE FROM " + FIRST_TABLE + " WHERE k = 1");
+        batches.execute("UPDATE " + SECOND_TABLE + " SET v = 0 WHERE k = 1");
+
+        batches.waitForReplays();
+
+        assertThat(batches.readValues(FIRST_TABLE, SECOND_TABLE)).containsExactly(0);
+    }
+
+    @Test
+    void skipsATableThatWasTruncatedAfterTheBatch() {
+        var batches = new BatchScenario(LONG_GRACE_SECONDS, true);
+        batches.interruptBatch(QUORUM, BATCH, SECOND_TABLE);
+        batches.drop(batches.isWriteTo(SECOND_TABLE).or(BatchScenario::isLogWrite));
+        batches.simulation.runFor(Duration.ofSeconds(10));
+        batches.execute("TRUNCATE " + FIRST_TABLE);
+        batches.drop(_ -> false);
+
+        batches.waitForReplays();
+
+        assertThat(batches.readValues(FIRST_TABLE)).isEmpty();
+        assertThat(batches.readValues(SECOND_TABLE)).containsExactly(1);
+        batches.simulation.runFor(Duration.ofSeconds(10));
+        assertThat(BatchWorkload.countAbandonedBatches(batches.cluster)).isZero();
+    }
+
+    @Test
+    void finishesABatchWhoseFirstKeyspaceIsDropped() {
+        var batches = new BatchScenario(LONG_GRACE_SECONDS, true);
+        batches.execute(
+                "CREATE KEYSPACE other WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3}");
+        batches.createTable("other.t", LONG_GRACE_SECONDS);
+        batches.scenario.converge();
+        batches.interruptBatch(QUORUM, formatBatch("other.t", FIRST_TABLE, SECOND_TABLE), SECOND_TABLE);
+        batches.drop(BatchScenario::isLogWrite);
+        batches.simulation.runFor(Duration.ofSeconds(1));
+        batches.execute("DROP KEYSPACE other");
+        batches.drop(_ -> false);
+
+        batches.waitForReplays();
+
+        assertThat(batches.readValues(FIRST_TABLE, SECOND_TABLE)).containsExactly(1, 1);
+    }
+
+    @Test
+    void logsNothingByASchemaThatASilentNodeHasOutlived() {
+        var batches = new BatchScenario(LONG_GRACE_SECONDS, true);
+        batches.scenario.isolateNode(batches.coordinator);
+        batches.simulation.runFor(Duration.ofMillis(100));
+        batches.execute("TRUNCATE " + FIRST_TABLE);
+        String address = batches.coordinator.getAddress();
+        // Only requests for data get through, so the coordinator cannot learn of the TRUNCATE.
+        batches.drop(message -> message.type() != MessageType.WRITE_REQUEST
+                && message.target().address().equals(address)
+                && !message.getRpcMethod().startsWith("replica."));
+        batches.simulation.getNetwork().heal();
+        batches.simulation.runFor(Duration.ofMillis(500));
+
+        CqlResponse response = batches.simulation.await(batches.start(QUORUM, BATCH));
+        batches.drop(_ -> false);
+        batches.scenario.converge();
+        batches.waitForReplays();
+
+        assertThat(batches.readValues(FIRST_TABLE, SECOND_TABLE)).isEmpty();
+        assertThat(response.error()).isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void refusesABatchBeforeLoggingIfItsLevelLacksReplicas() {
+        var batches = new BatchScenario();
+        batches.scenario.getNode(2).getMachine().killProcess();
+        batches.simulation.runFor(Duration.ofSeconds(3));
+
+        CqlResponse response = batches.simulation.await(batches.start(ConsistencyLevel.ALL, BATCH));
+
+        assertThat(response.error()).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(BatchWorkload.findOpenEntry(batches.cluster)).isEmpty();
+    }
+
+    @Test
+    void refusesATimestampOfHalfTheGracePeriodAgo() {
+        var batches = new BatchScenario(SHORT_GRACE_SECONDS, false);
+        batches.simulation.runFor(Duration.ofSeconds(SHORT_GRACE_SECONDS));
+
+        CqlResponse response = batches.start(QUORUM, backdateBatch(batches, 21)).resultNow();
+
+        assertThat(response.error()).isEqualTo(ErrorCode.INVALID);
+        assertThat(response.message()).contains("half the grace period of table first");
+        assertThat(batches.readValues(FIRST_TABLE, SECOND_TABLE)).isEmpty();
+    }
+
+    @Test
+    void finishesABatchThatBeganJustWithinHalfTheGracePeriod() {
+        var batches = new BatchScenario(SHORT_GRACE_SECONDS, false);
+        batches.simulation.runFor(Duration.ofSeconds(SHORT_GRACE_SECONDS));
+        batches.interruptBatch(QUORUM, backdateBatch(batches, 19.8), SECOND_TABLE);
+
+        batches.waitForReplays();
+
+        assertThat(batches.readValues(FIRST_TABLE, SECOND_TABLE)).containsExactly(1, 1);
+    }
+
+    private static String backdateBatch(BatchScenario batches, double ageSeconds) {
+        return BATCH.replace(
+                "BEGIN BATCH",
+                "BEGIN BATCH USING TIMESTAMP " + (batches.scenario.getTimestamp() - (long) (ageSeconds * 1e6)));
+    }
+
+    @Test
+    void startsNoBatchThatOnlyAMinorityHadForLong() {
+        var batches = new BatchScenario(SHORT_GRACE_SECONDS, false);
+        batches.drop(BatchScenario::isLogWrite);
+        var _ = batches.start(QUORUM, BATCH);
+        batches.coordinator.getMachine().killProcess();
+        batches.drop(_ -> false);
+        batches.simulation.runFor(Duration.ofSeconds(SHORT_GRACE_SECONDS + 1));
+
+        batches.restartCoordinator();
+        batches.waitForReplays();
+
+        assertThat(batches.readValues(FIRST_TABLE, SECOND_TABLE)).isEmpty();
+    }
+
+    @Test
+    void finishesAStartedBatchAfterHalfTheGracePeriod() {
+        var batches = new BatchScenario(SHORT_GRACE_SECONDS, false);
+        batches.interruptBatch(QUORUM, BATCH, SECOND_TABLE);
+        batches.drop(batches.isWriteTo(SECOND_TABLE).or(BatchScenario::isRepair));
+        batches.simulation.runFor(Duration.ofSeconds(25));
+        batches.drop(BatchScenario::isRepair);
+
+        batches.waitForReplays();
+
+        assertThat(BatchWorkload.countAbandonedBatches(batches.cluster)).isZero();
+        assertThat(batches.readValues(FIRST_TABLE, SECOND_TABLE)).containsExactly(1, 1);
+    }
+
+    @Test
+    void reportsABatchThatAnOutageHasLeftPartialAcrossARestart() {
+        var batches = new BatchScenario(SHORT_GRACE_SECONDS, false);
+        batches.interruptBatch(QUORUM, BATCH, FIRST_TABLE);
+        batches.drop(batches.isWriteTo(FIRST_TABLE));
+        batches.simulation.runFor(Duration.ofSeconds(SHORT_GRACE_SECONDS + 5));
+        batches.requireAbandonedBatch();
+
+        batches.cluster.getNodes().forEach(node -> node.getMachine().losePower());
+        batches.cluster.getNodes().forEach(SimulatedNode::start);
+        batches.scenario.converge();
+
+        batches.requireAbandonedBatch();
+    }
+
+    @Test
+    void replaysNoEntryWhoseDeletionItHasMissed() {
+        var batches = new BatchScenario(SHORT_GRACE_SECONDS, false);
+        SimulatedNode absent = batches.scenario.getNode(2);
+        var logWriteCount = new AtomicInteger();
+        batches.drop(message -> BatchScenario.isLogWrite(message)
+                && message.target().address().equals(absent.getAddress())
+                && logWriteCount.incrementAndGet() > 1);
+        assertThat(batches.start(QUORUM, BATCH).resultNow().isSuccess()).isTrue();
+        absent.getMachine().killProcess();
+        batches.simulation.runFor(Duration.ofSeconds(SHORT_GRACE_SECONDS));
+        batches.drop(BatchScenario::isRepair);
+
+        absent.start();
+        batches.simulation.runFor(Duration.ofSeconds(15));
+        batches.drop(_ -> false);
+        batches.scenario.converge();
+        batches.simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(BatchWorkload.countAbandonedBatches(batches.cluster)).isZero();
+    }
+
+    @Test
+    void finishesABatchThatOnlyRepairHasBrought() {
+        var batches = new BatchScenario();
+        batches.drop(BatchScenario::isLogWrite);
+        var _ = batches.start(QUORUM, BATCH);
+        batches.scenario.converge();
+        batches.coordinator.getMachine().killProcess();
+        batches.drop(_ -> false);
+
+        batches.waitForReplays();
+
+        assertThat(batches.readValues(FIRST_TABLE, SECOND_TABLE)).containsExactly(1, 1);
+    }
+
+    @Test
+    void purgesFinishedEntries() {
+        var batches = new BatchScenario();
+        assertThat(batches.start(QUORUM, BATCH).resultNow().isSuccess()).isTrue();
+        int logTableId =
+                InternalTable.BATCH_LOG.getTableId(batches.cluster.getKeyspace().id());
+        batches.scenario.flush(batches.reader);
+        assertThat(listStoredTableIds(batches)).contains(logTableId);
+
+        batches.cluster.waitUntilNone(() -> {
+            batches.scenario.compact(batches.reader);
+            return listStoredTableIds(batches).contains(logTableId)
+                    ? Optional.of("the batch log has files")
+                    : Optional.empty();
+        });
+    }
+
+    private static Set<Integer> listStoredTableIds(BatchScenario batches) {
+        return batches.simulation
+                .await(batches.reader.call(DataNode::estimateTableSizes))
+                .getFirst()
+                .keySet();
+    }
+}
