@@ -23,7 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A data directory, locked against every other node until it is closed or the process ends. */
-final class DataDirectory implements Closeable {
+public final class DataDirectory implements Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
     private static final FormatVersion FORMAT = FormatVersion.DATA_DIRECTORY;
     private static final Pattern LAYOUT = Pattern.compile("format_version=([1-9]\\d{0,2})\nshards=([1-9]\\d{0,2})\n");
@@ -42,7 +42,7 @@ final class DataDirectory implements Closeable {
     }
 
     /** Creates the directory if it is absent, and locks it. */
-    static DataDirectory lock(FileSystem fileSystem, Path directory) throws IOException {
+    public static DataDirectory lock(FileSystem fileSystem, Path directory) throws IOException {
         if (!fileSystem.exists(directory)) {
             fileSystem.createDirectories(directory.toAbsolutePath());
             restrictPermissions(directory, "rwx------");

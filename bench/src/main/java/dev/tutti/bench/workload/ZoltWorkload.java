@@ -26,8 +26,8 @@ import java.util.stream.IntStream;
 public final class ZoltWorkload implements Workload {
     public static final List<BenchTable> TABLES = List.of(BenchTable.RESUME, BenchTable.LIKES, BenchTable.PLAYLIST);
 
-    private static final int RESUME_ROW_COUNT = 5;
-    private static final int LIBRARY_ROW_COUNT = 20;
+    static final int RESUME_ROW_COUNT = 5;
+    static final int LIBRARY_ROW_COUNT = 20;
     /** Gives a mean of about 45 rows when sizes reach 100,000. */
     private static final double LIBRARY_TAIL_EXPONENT = 0.8;
 

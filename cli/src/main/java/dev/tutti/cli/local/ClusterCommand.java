@@ -2,6 +2,7 @@ package dev.tutti.cli.local;
 
 import static dev.tutti.cli.support.Quantities.formatCount;
 
+import dev.tutti.cli.preload.WriteFilesCommand;
 import dev.tutti.cli.support.CommandException;
 import dev.tutti.cli.support.Subcommand;
 import java.io.IOException;
@@ -24,7 +25,8 @@ import picocli.CommandLine.Option;
             ClusterCommand.Stop.class,
             ClusterCommand.Kill.class,
             ClusterCommand.Restart.class,
-            ClusterBenchCommand.class
+            ClusterBenchCommand.class,
+            WriteFilesCommand.class
         })
 public final class ClusterCommand {
     abstract static class DirectoryCommand extends Subcommand {
