@@ -53,6 +53,11 @@
             <JDK_JAVA_OPTIONS>-XX:TieredStopAtLevel=1</JDK_JAVA_OPTIONS>
             <!-- The driver formats timestamps in the local zone. -->
             <TZ>UTC</TZ>
+            <!-- The AWS SDK must find everything here, and never ask an instance metadata service. -->
+            <AWS_ACCESS_KEY_ID>test-access-key</AWS_ACCESS_KEY_ID>
+            <AWS_SECRET_ACCESS_KEY>test-secret-key</AWS_SECRET_ACCESS_KEY>
+            <AWS_REGION>us-east-1</AWS_REGION>
+            <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>
           </environmentVariables>
         </configuration>
         <executions>

@@ -13,6 +13,7 @@
 - [Background work on the log's disk](design/background-disk-use.md)
 - [A fixed or a steered throttle](design/background-scheduler.md)
 - [Sorted runs of bounded files](design/bounded-files.md)
+- [Snapshots in a bucket](design/bucket-snapshots.md)
 - [Clients with wrong clocks](design/client-clocks.md)
 - [Serving requests while a step of the clocks is held](design/clock-steps.md)
 - [Clock faults that all nodes share](design/cluster-clock.md)

@@ -268,6 +268,21 @@ tests:
         exp_samples:
           - {labels: '{alertname="TuttiOpenFilesHigh",instance="crowded"}', value: 1}
 
+  - name: scheduled snapshots stop, and one node has never seen any
+    interval: 1m
+    input_series:
+      - {series: 'tutti_backup_timestamp_seconds{job="tutti",instance="a"}', values: '0+60x30 1800x30'}
+      - {series: 'tutti_backup_timestamp_seconds{job="tutti",instance="b"}', values: '0x60'}
+      - {series: 'tutti_backup_interval_seconds{job="tutti",instance="a"}', values: '240x60'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 45m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 55m
+        exp_samples:
+          - {labels: '{alertname="TuttiBackupOld"}', value: 1}
+
   - name: daily snapshots stop
     interval: 1m
     input_series:

@@ -120,6 +120,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: 'At 70% of its open files the node refuses new clients. Raise `ulimit -n`.'
+      - alert: TuttiBackupOld
+        expr: 'time() - max by (job) (tutti_backup_timestamp_seconds) > 2 * max by (job) (tutti_backup_interval_seconds)'
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: 'No scheduled snapshot has completed for over two intervals. See the warnings of `tutti status`.'
       - alert: TuttiSnapshotOld
         expr: 'time() - tutti_snapshot_timestamp_seconds > 36 * 3600'
         for: 5m

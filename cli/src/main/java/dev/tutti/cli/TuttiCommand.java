@@ -23,6 +23,7 @@ import dev.tutti.cli.node.NodeCommand;
 import dev.tutti.cli.shell.ShellCommand;
 import dev.tutti.cli.snapshot.RestoreCommand;
 import dev.tutti.cli.snapshot.SnapshotCommand;
+import dev.tutti.cli.snapshot.SnapshotsCommand;
 import dev.tutti.cli.support.BenchTuning;
 import dev.tutti.cli.support.CommandLines;
 import java.util.List;
@@ -62,6 +63,7 @@ public final class TuttiCommand {
             CancelMoveCommand.class,
             SetRackCommand.class,
             SnapshotCommand.class,
+            SnapshotsCommand.class,
             RestoreCommand.class,
             TrustDiskCommand.class,
             RecoverMetadataCommand.class);

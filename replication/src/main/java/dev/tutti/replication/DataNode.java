@@ -77,13 +77,18 @@ public final class DataNode {
                 cluster,
                 contexts,
                 environment.fileSystem(),
+                environment.objectStores(),
                 environment.dataDirectory().resolve("snapshots"));
         snapshots.start(controlLoop);
         DeletionMigrator.start(cluster, controlLoop);
         cluster.setHeldRangeSource(this::listHeldRanges);
         HandoverReceiver.register(controlRpc, contexts.getFirst(), dataServices.getFirst());
         restores = new RestoreService(
-                cluster, contexts.stream().map(ShardContext::loop).toList(), dataServices, environment.fileSystem());
+                cluster,
+                contexts.stream().map(ShardContext::loop).toList(),
+                dataServices,
+                environment.fileSystem(),
+                environment.objectStores());
     }
 
     /**

@@ -3,12 +3,15 @@ package dev.tutti.replication;
 import dev.tutti.cluster.marker.DiskMarker;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.FileSystem;
+import dev.tutti.core.runtime.ObjectStore;
 import dev.tutti.core.runtime.Transport;
 import dev.tutti.replication.request.ConditionEvaluator;
+import dev.tutti.replication.snapshot.BucketLocation;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -17,6 +20,7 @@ import java.util.function.Supplier;
  *
  * @param logLoop runs only the write-ahead log, so it may run blocking log writes on its own thread
  * @param shards indexed by shard; if dataDirectory has another count, the start changes it
+ * @param objectStores does not block
  * @param clusterIdListener is told before any shard starts, so that the transports keep other clusters away from them
  * @param evaluatorFactory is called once per shard; its implementation belongs to the CQL front end
  */
@@ -25,6 +29,7 @@ public record NodeEnvironment(
         EventLoop logLoop,
         List<Loop> shards,
         FileSystem fileSystem,
+        Function<BucketLocation, ObjectStore> objectStores,
         Path dataDirectory,
         DiskMarker marker,
         Consumer<UUID> clusterIdListener,

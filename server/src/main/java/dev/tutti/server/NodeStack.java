@@ -10,6 +10,7 @@ import dev.tutti.cql.trace.TraceStore;
 import dev.tutti.cql.write.ProgramEvaluator;
 import dev.tutti.replication.DataNode;
 import dev.tutti.replication.NodeEnvironment;
+import dev.tutti.server.backup.S3ObjectStore;
 import dev.tutti.server.client.ClientListener;
 import dev.tutti.server.config.Configuration;
 import dev.tutti.server.internode.InternodeNetwork;
@@ -125,6 +126,7 @@ public final class NodeStack implements AutoCloseable {
                         .mapToObj(shard -> new NodeEnvironment.Loop(shardLoops.get(shard), network.getTransport(shard)))
                         .toList(),
                 fileSystem,
+                S3ObjectStore::new,
                 dataDirectory,
                 marker,
                 network::setClusterId,

@@ -23,6 +23,7 @@ import dev.tutti.server.api.AdminEndpoint.FoundingResult;
 import dev.tutti.server.api.AdminException;
 import dev.tutti.server.api.ClusterStatus;
 import dev.tutti.server.api.ProcessState;
+import dev.tutti.server.backup.BackupSchedule;
 import dev.tutti.server.client.ClientListener;
 import dev.tutti.server.config.Configuration;
 import dev.tutti.server.config.ConfigurationException;
@@ -67,7 +68,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, StartupLis
     /** The time for the peers to hear that this node stops, and to stop sending it requests. */
     private static final Duration DEPARTURE_DELAY = Duration.ofMillis(200);
 
-    private record Member(Services services, NodeMonitor monitor) {}
+    private record Member(Services services, NodeMonitor monitor, BackupSchedule backups) {}
 
     private record Relocation(ClusterMember cluster, StatusCollector statusCollector) {}
 
@@ -288,7 +289,8 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, StartupLis
                 stack.getBlockLoaders(),
                 listener == null ? 0 : listener.getConnectionCount(),
                 stack.getTls().getCertificateExpiry(),
-                stack.getNetwork().findRecentIncompatibility());
+                stack.getNetwork().findRecentIncompatibility(),
+                Optional.ofNullable(member).flatMap(current -> current.backups().findStatus()));
     }
 
     private Member requireMember() {
@@ -344,7 +346,8 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, StartupLis
         monitor.start();
         var heapTuner = new HeapTuner(configuration.node().shards());
         heapTuner.tuneHeap();
-        member = new Member(services, monitor);
+        var backups = new BackupSchedule(configuration.backup(), stack.getControlLoop(), services.dataNode());
+        member = new Member(services, monitor, backups);
         var _ = cluster.getTermination().whenComplete((_, failure) -> {
             if (failure == null) {
                 Thread.startVirtualThread(this::stopAfterDecommission);
@@ -373,6 +376,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, StartupLis
         // Status and metrics take milliseconds, and Linux would run them on the processor of the shard that answered.
         stack.getControlLoop().execute(() -> stack.getAffinity().restrictWorker(Linux.CURRENT_THREAD));
         openClientPort(services);
+        backups.start();
         while (stopSignal.sleep(RELOAD_INTERVAL)) {
             heapTuner.tuneHeap();
             usableDiskBytes = fileSystem.getUsableBytes(dataDirectory.getPath());
@@ -442,6 +446,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, StartupLis
         synchronized (this) {
             state = ProcessState.STOPPED;
         }
+        Optional.ofNullable(member).ifPresent(current -> current.backups().close());
         stack.close();
         try {
             dataDirectory.close();

@@ -1,8 +1,9 @@
 package dev.tutti.cli.snapshot;
 
-import dev.tutti.cli.support.CommandException;
 import dev.tutti.replication.snapshot.SnapshotDirectory;
+import dev.tutti.replication.snapshot.SnapshotException;
 import dev.tutti.server.api.AdminException;
+import dev.tutti.server.backup.SnapshotManifest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,7 +46,7 @@ record BaseSnapshot(SnapshotDirectory directory) {
                                     == SnapshotManifest.FORMAT_VERSION
                     ? Optional.of(SnapshotManifest.read(sibling.getManifest()))
                     : Optional.empty();
-        } catch (IOException | AdminException | CommandException _) {
+        } catch (IOException | AdminException | SnapshotException _) {
             return Optional.empty();
         }
     }

@@ -2,6 +2,7 @@ package dev.tutti.cli.snapshot;
 
 import dev.tutti.cli.support.CommandException;
 import dev.tutti.replication.snapshot.SnapshotDirectory;
+import dev.tutti.server.backup.SnapshotManifest;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

@@ -1,6 +1,5 @@
 package dev.tutti.cli.snapshot;
 
-import dev.tutti.replication.snapshot.SnapshotDirectory;
 import dev.tutti.replication.snapshot.SnapshotProtocol.ImportProgress;
 import dev.tutti.replication.snapshot.SnapshotProtocol.PageImportRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Part;
@@ -8,6 +7,7 @@ import dev.tutti.replication.snapshot.SnapshotProtocol.PartImportRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.RestoreProgress;
 import dev.tutti.replication.snapshot.SnapshotProtocol.RestoreTarget;
 import dev.tutti.server.api.AdminEndpoint;
+import dev.tutti.server.backup.SnapshotManifest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -30,7 +30,7 @@ sealed interface ImportTask {
     boolean isRestored(int restoredRangeCount);
 
     /** Returns the number of rows. */
-    long run(SnapshotDirectory directory, Caller caller);
+    long run(LocationOptions directory, Caller caller);
 
     /** Some ranges of a part. */
     record OfPart(RestoreTarget target, int firstRange, String partName, BitSet ranges) implements ImportTask {
@@ -66,14 +66,19 @@ sealed interface ImportTask {
         }
 
         @Override
-        public long run(SnapshotDirectory directory, Caller caller) {
+        public long run(LocationOptions directory, Caller caller) {
             long rowCount = 0;
             byte[] afterKey = null;
             do {
                 ImportProgress step = caller.call(
                         AdminEndpoint.IMPORT_PART,
                         new PartImportRequest(
-                                target, directory.root().toString(), partName, ranges.toByteArray(), afterKey));
+                                target,
+                                directory.getDirectory().root().toString(),
+                                partName,
+                                ranges.toByteArray(),
+                                afterKey,
+                                directory.findBucket()));
                 rowCount += step.rowCount();
                 afterKey = step.lastKey();
             } while (afterKey != null);
@@ -94,9 +99,9 @@ sealed interface ImportTask {
         }
 
         @Override
-        public long run(SnapshotDirectory directory, Caller caller) {
+        public long run(LocationOptions directory, Caller caller) {
             file.readPages(
-                    directory.root(),
+                    directory.getDirectory().root(),
                     page -> caller.call(AdminEndpoint.IMPORT_PAGE, new PageImportRequest(target, page)));
             return file.rowCount();
         }

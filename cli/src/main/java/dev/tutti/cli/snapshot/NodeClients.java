@@ -3,6 +3,7 @@ package dev.tutti.cli.snapshot;
 import dev.tutti.server.api.AdminClient;
 import dev.tutti.server.api.AdminEndpoint;
 import dev.tutti.server.api.AdminException;
+import dev.tutti.server.backup.NodeCaller;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -14,7 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
 /** Admin clients by node address, each opened on first use. Thread-safe. */
-final class NodeClients implements AutoCloseable {
+final class NodeClients implements NodeCaller, AutoCloseable {
     interface Factory {
         AdminClient createClient(String address) throws IOException;
     }
@@ -28,12 +29,9 @@ final class NodeClients implements AutoCloseable {
         this.factory = factory;
     }
 
-    /**
-     * Fails as soon as the node does not answer a probe, since a node that has lost power never closes its connections.
-     *
-     * @param timeout ends the call to a node that answers probes
-     */
-    <Q extends Record, R> R call(String address, AdminEndpoint<Q, R> endpoint, Q request, Duration timeout) {
+    /** Fails as soon as the node does not answer a probe, since a node that has lost power never closes its connections. */
+    @Override
+    public <Q extends Record, R> R call(String address, AdminEndpoint<Q, R> endpoint, Q request, Duration timeout) {
         AdminClient client = clientsByAddress.computeIfAbsent(address, this::openClient);
         var result = new FutureTask<>(() -> client.call(endpoint, request, timeout));
         Thread.startVirtualThread(result);

@@ -4,6 +4,9 @@ import dev.tutti.cli.admin.Statuses;
 import dev.tutti.cli.support.CommandException;
 import dev.tutti.cli.support.Quantities;
 import dev.tutti.core.bytes.FormatVersion;
+import dev.tutti.core.runtime.FileSystem;
+import dev.tutti.replication.snapshot.BucketFileSystem;
+import dev.tutti.replication.snapshot.BucketLocation;
 import dev.tutti.replication.snapshot.PartFloors;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Catalog;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CompletionRequest;
@@ -17,6 +20,8 @@ import dev.tutti.server.api.AdminClient;
 import dev.tutti.server.api.AdminEndpoint;
 import dev.tutti.server.api.ClusterStatus;
 import dev.tutti.server.api.MemberStatus;
+import dev.tutti.server.backup.BucketRepository;
+import dev.tutti.server.backup.SnapshotManifest;
 import dev.tutti.server.runtime.DiskFileSystem;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -27,6 +32,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -56,6 +62,13 @@ public final class RestoreCommand extends TransferCommand {
             description = "Streams of writes per node; lower it to spare live traffic (default: ${DEFAULT-VALUE}).")
     int concurrency = 4;
 
+    @Option(
+            names = "--snapshot",
+            paramLabel = "NUMBER",
+            description = "In a bucket, this snapshot (default: the latest).")
+    @Nullable
+    Long snapshotNumber;
+
     /** What a restore needs of a manifest of any version; listTasks takes the source table and the target table. */
     private record Snapshot(
             String id,
@@ -69,8 +82,10 @@ public final class RestoreCommand extends TransferCommand {
         if (concurrency < 1) {
             throw new CommandException("--concurrency=" + concurrency + " must be positive");
         }
-        Path file = getDirectory().getManifest();
-        if (!Files.exists(file)) {
+        BucketLocation bucket = directory.findBucket();
+        LocationOptions.requireBucketFor("--snapshot", bucket == null && snapshotNumber != null);
+        Path file = directory.getDirectory().getManifest();
+        if (bucket == null && !Files.exists(file)) {
             throw new CommandException(
                     directory + " is not a complete snapshot: " + file.getFileName() + " is missing");
         }
@@ -78,7 +93,10 @@ public final class RestoreCommand extends TransferCommand {
             ClusterStatus status = client.call(AdminEndpoint.STATUS);
             List<String> coordinators = listCoordinators(status);
             List<String> addresses = listServingNodes(status, coordinators);
-            Snapshot snapshot = readSnapshot(file, TASKS_PER_STREAM * concurrency * addresses.size());
+            int minTaskCount = TASKS_PER_STREAM * concurrency * addresses.size();
+            Snapshot snapshot = bucket == null
+                    ? readSnapshot(file, minTaskCount)
+                    : readSnapshot(bucket, status, minTaskCount, output);
             Catalog selected = selectKeyspaces(snapshot.catalog());
             var restore = new RestoreRequest(snapshot.id(), adaptCatalog(selected));
             RestoreProgress progress =
@@ -95,7 +113,7 @@ public final class RestoreCommand extends TransferCommand {
                         .filter(task -> !task.isRestored(restoredRangeCount))
                         .forEach(tasks::add);
             }
-            var run = new RestoreRun(nodes, addresses, getDirectory(), snapshot.rangeCount());
+            var run = new RestoreRun(nodes, addresses, directory, snapshot.rangeCount());
             long rowCount = run.execute(tasks, concurrency);
             run.callAnyNode(AdminEndpoint.COMPLETE_RESTORE, new CompletionRequest(progress.targets()));
             output.printf(
@@ -117,7 +135,7 @@ public final class RestoreCommand extends TransferCommand {
 
     private Snapshot readSnapshot(Path file, int minTaskCount) throws IOException {
         if (SnapshotManifest.readFormatVersion(file) == FormatVersion.SNAPSHOT.getOldest()) {
-            PageManifest pages = SnapshotManifest.decode(file, PageManifest.class);
+            PageManifest pages = SnapshotManifest.decode(Files.readAllBytes(file), file.toString(), PageManifest.class);
             pages.requireKnownTables(file);
             return new Snapshot(
                     pages.id(),
@@ -129,10 +147,33 @@ public final class RestoreCommand extends TransferCommand {
                             .<ImportTask>map(dataFile -> new ImportTask.OfPages(target, dataFile))
                             .toList());
         }
-        SnapshotManifest manifest = SnapshotManifest.read(file);
+        return describeSnapshot(SnapshotManifest.read(file), new DiskFileSystem(), minTaskCount);
+    }
+
+    private Snapshot readSnapshot(BucketLocation bucket, ClusterStatus status, int minTaskCount, PrintWriter output)
+            throws IOException {
+        requireBucketSupport(status);
+        var repository = new BucketRepository(bucket);
+        long number = snapshotNumber != null
+                ? snapshotNumber
+                : repository
+                        .readIndex()
+                        .findLatest()
+                        .orElseThrow(() -> new CommandException(bucket + " has no complete snapshot"))
+                        .number();
+        SnapshotManifest manifest = repository.readManifest(number);
+        output.printf(
+                "Restoring snapshot %d. After an interruption, repeat the command with --snapshot=%1$d.%n", number);
+        output.flush();
+        return describeSnapshot(manifest, new BucketFileSystem(repository.store(), bucket), minTaskCount);
+    }
+
+    private Snapshot describeSnapshot(SnapshotManifest manifest, FileSystem fileSystem, int minTaskCount)
+            throws IOException {
         if (!manifest.listMissingRanges().isEmpty()) {
-            throw new CommandException(file + " is damaged: its parts lack ranges of keyspace "
-                    + manifest.listMissingRanges().getFirst().keyspace());
+            throw new CommandException(
+                    "the manifest in " + directory + " is damaged: its parts lack ranges of keyspace "
+                            + manifest.listMissingRanges().getFirst().keyspace());
         }
         if (restoresRoles && !manifest.savesRoles()) {
             getErrorOutput()
@@ -145,7 +186,7 @@ public final class RestoreCommand extends TransferCommand {
                 manifest.id(),
                 manifest.startTime(),
                 PartFloors.raiseTimestampFloors(
-                        manifest.source().catalog(), new DiskFileSystem(), getDirectory(), manifest.parts()),
+                        manifest.source().catalog(), fileSystem, directory.getDirectory(), manifest.parts()),
                 manifest.source().rangeCount(),
                 (source, target) -> ImportTask.OfPart.list(manifest, source.keyspace(), target, minTaskCount));
     }

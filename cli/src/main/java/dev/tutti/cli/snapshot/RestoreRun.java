@@ -3,7 +3,6 @@ package dev.tutti.cli.snapshot;
 import dev.tutti.cli.support.CommandException;
 import dev.tutti.cli.support.Errors;
 import dev.tutti.cli.support.ProgressBars;
-import dev.tutti.replication.snapshot.SnapshotDirectory;
 import dev.tutti.replication.snapshot.SnapshotProtocol.ProgressRequest;
 import dev.tutti.server.api.AdminEndpoint;
 import dev.tutti.server.api.AdminException;
@@ -31,7 +30,7 @@ final class RestoreRun {
 
     private final NodeClients nodes;
     private final List<String> addresses;
-    private final SnapshotDirectory directory;
+    private final LocationOptions directory;
     private final int rangeCount;
     private int recordedTaskCount;
     private final AtomicInteger threadCount = new AtomicInteger();
@@ -43,7 +42,7 @@ final class RestoreRun {
     private final ThreadLocal<Integer> nodeIndex = ThreadLocal.withInitial(threadCount::getAndIncrement);
 
     /** @param rangeCount that of the snapshot's cluster */
-    RestoreRun(NodeClients nodes, List<String> addresses, SnapshotDirectory directory, int rangeCount) {
+    RestoreRun(NodeClients nodes, List<String> addresses, LocationOptions directory, int rangeCount) {
         this.rangeCount = rangeCount;
         this.nodes = nodes;
         this.addresses = addresses;

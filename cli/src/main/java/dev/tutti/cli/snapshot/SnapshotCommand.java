@@ -2,20 +2,31 @@ package dev.tutti.cli.snapshot;
 
 import dev.tutti.cli.support.CommandException;
 import dev.tutti.cli.support.Quantities;
+import dev.tutti.replication.snapshot.BucketLocation;
 import dev.tutti.replication.snapshot.SnapshotDirectory;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Catalog;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Role;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Source;
 import dev.tutti.server.api.AdminClient;
 import dev.tutti.server.api.AdminEndpoint;
+import dev.tutti.server.api.ClusterStatus;
+import dev.tutti.server.api.MemberStatus;
+import dev.tutti.server.backup.BucketIndex;
+import dev.tutti.server.backup.BucketLease;
+import dev.tutti.server.backup.BucketRepository;
+import dev.tutti.server.backup.BucketTarget;
+import dev.tutti.server.backup.RetentionPolicy;
+import dev.tutti.server.backup.SnapshotManifest;
+import dev.tutti.server.backup.SnapshotRun;
+import dev.tutti.server.backup.SnapshotTarget;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -24,7 +35,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "snapshot",
         description = {
-            "Save a live cluster's schema, roles and data to a new directory, from all nodes at once.",
+            "Save a live cluster's schema, roles and data to a bucket or a new directory, from all nodes at once.",
             "It holds every write acknowledged at QUORUM before it began. Repeat it if it was interrupted."
         })
 public final class SnapshotCommand extends TransferCommand {
@@ -49,43 +60,118 @@ public final class SnapshotCommand extends TransferCommand {
     @Nullable
     Path metricsPath;
 
+    @Option(
+            names = "--keep",
+            paramLabel = "COUNT",
+            description = "In a bucket, then delete all but this many latest snapshots, and the pinned and daily ones.")
+    @Nullable
+    Integer keptCount;
+
+    @Option(
+            names = "--keep-daily",
+            paramLabel = "COUNT",
+            description = "With --keep, also keep the last snapshot of this many days (default: ${DEFAULT-VALUE}).")
+    int keptDailyCount;
+
     @Override
     protected void run(AdminClient client, PrintWriter output) throws IOException, InterruptedException {
-        SnapshotDirectory target = getDirectory();
+        BucketLocation bucket = directory.findBucket();
+        RetentionPolicy retention = createRetention(bucket);
         SnapshotMetricsFile metricsFile = metricsPath == null ? null : new SnapshotMetricsFile(metricsPath);
         Instant startTime = Instant.now();
         try (var nodes = new NodeClients(this::createClient)) {
-            List<String> coordinators = listCoordinators(client.call(AdminEndpoint.STATUS));
+            ClusterStatus status = client.call(AdminEndpoint.STATUS);
             Source source = nodes.call(
-                    coordinators.getFirst(),
+                    listCoordinators(status).getFirst(),
                     AdminEndpoint.SNAPSHOT_SOURCE,
                     new AdminEndpoint.Empty(),
                     SnapshotRun.CALL_TIMEOUT);
-            Optional<BaseSnapshot> baseSnapshot = findBase(target, source);
-            try (var _ = DirectoryLock.acquireLock(target)) {
-                SnapshotManifest manifest = Files.exists(target.getIncompleteManifest())
-                        ? continueSnapshot(target, source, output)
-                        : startSnapshot(target, source, startTime);
-                Files.createDirectories(target.getFileDirectory());
-                Files.createDirectories(target.getPartDirectory());
-                var run = new SnapshotRun(coordinators, nodes, target, baseSnapshot.orElse(null), manifest, output);
-                SnapshotManifest complete = run.execute();
-                output.printf(
+            var job = new Job(nodes, status, source, startTime, output);
+            SnapshotManifest complete = bucket == null ? saveToDirectory(job) : saveToBucket(job, bucket, retention);
+            if (metricsFile != null) {
+                metricsFile.recordSnapshot(Instant.parse(complete.startTime()), complete.keyspaceNames());
+            }
+        }
+    }
+
+    /** @param source as it was after startTime */
+    private record Job(NodeClients nodes, ClusterStatus status, Source source, Instant startTime, PrintWriter output) {}
+
+    private RetentionPolicy createRetention(@Nullable BucketLocation bucket) {
+        if (bucket == null) {
+            LocationOptions.requireBucketFor("--keep", keptCount != null);
+        } else if (base != null) {
+            throw new CommandException("--base is for directories; in a bucket, the base is the latest snapshot");
+        }
+        if (keptCount == null && keptDailyCount != 0) {
+            throw new CommandException("--keep-daily needs --keep");
+        }
+        return keptCount == null ? RetentionPolicy.KEEP_ALL : new RetentionPolicy(keptCount, keptDailyCount);
+    }
+
+    private SnapshotManifest saveToDirectory(Job job) throws IOException {
+        SnapshotDirectory target = directory.getDirectory();
+        BaseSnapshot baseSnapshot = findBase(target, job.source()).orElse(null);
+        try (var _ = DirectoryLock.acquireLock(target)) {
+            var directoryTarget = new DirectoryTarget(
+                    target,
+                    baseSnapshot,
+                    job.nodes(),
+                    listCoordinators(job.status()).getFirst());
+            SnapshotManifest manifest;
+            if (Files.exists(target.getIncompleteManifest())) {
+                manifest = continueSnapshot(target, job.source(), job.output());
+            } else {
+                manifest = createManifest(job);
+                directoryTarget.recordProgress(manifest);
+            }
+            Files.createDirectories(target.getFileDirectory());
+            Files.createDirectories(target.getPartDirectory());
+            return runSnapshot(
+                    job,
+                    directoryTarget,
+                    manifest,
+                    baseSnapshot == null
+                            ? ""
+                            : "; the base was " + baseSnapshot.directory().root());
+        }
+    }
+
+    private SnapshotManifest saveToBucket(Job job, BucketLocation bucket, RetentionPolicy retention)
+            throws IOException, InterruptedException {
+        requireBucketSupport(job.status());
+        SnapshotManifest manifest = createManifest(job);
+        var subject =
+                new BucketIndex.Subject(job.source().clusterId(), manifest.keyspaceNames(), manifest.savesRoles());
+        try (BucketLease lease = BucketLease.acquire(new BucketRepository(bucket), subject, () -> {
+            job.output().println("Waiting for another snapshot to end, or for its lease to expire.");
+            job.output().flush();
+        })) {
+            var target = new BucketTarget(
+                    lease,
+                    job.nodes(),
+                    job.status().nodes().stream().map(MemberStatus::address).toList(),
+                    new BucketTarget.Policy(retention, Duration.ZERO),
+                    job.startTime());
+            return runSnapshot(job, target, manifest, "; it is snapshot " + lease.getNumber());
+        }
+    }
+
+    private SnapshotManifest runSnapshot(
+            Job job, SnapshotTarget target, SnapshotManifest manifest, String summarySuffix) throws IOException {
+        var run = new SnapshotRun(
+                listCoordinators(job.status()), job.nodes(), target, manifest, new SnapshotPrinter(job.output()));
+        SnapshotManifest complete = run.execute();
+        job.output()
+                .printf(
                         "Saved %s to %s: %s, of which %s were copied%s.%n",
                         Quantities.formatCount(
                                 complete.source().catalog().tables().size(), "table"),
                         directory,
                         Quantities.formatBytes(complete.getSizeBytes()),
                         Quantities.formatBytes(run.getCopiedBytes()),
-                        baseSnapshot
-                                .map(found ->
-                                        "; the base was " + found.directory().root())
-                                .orElse(""));
-                if (metricsFile != null) {
-                    metricsFile.recordSnapshot(Instant.parse(complete.startTime()), complete.keyspaceNames());
-                }
-            }
-        }
+                        summarySuffix);
+        return complete;
     }
 
     private List<String> listRequestedKeyspaces() {
@@ -119,18 +205,13 @@ public final class SnapshotCommand extends TransferCommand {
         return Optional.of(new BaseSnapshot(baseDirectory));
     }
 
-    private SnapshotManifest startSnapshot(SnapshotDirectory target, Source source, Instant startTime)
-            throws IOException {
-        var manifest = new SnapshotManifest(
-                SnapshotManifest.FORMAT_VERSION,
-                UUID.randomUUID().toString(),
-                startTime.toString(),
+    private SnapshotManifest createManifest(Job job) {
+        Source source = job.source();
+        return SnapshotManifest.createEmpty(
+                job.startTime(),
                 listRequestedKeyspaces(),
                 savesAllRoles(),
-                new Source(source.clusterId(), source.rangeCount(), selectCatalog(source)),
-                List.of());
-        manifest.writeDurably(target.getIncompleteManifest());
-        return manifest;
+                new Source(source.clusterId(), source.rangeCount(), selectCatalog(source)));
     }
 
     private SnapshotManifest continueSnapshot(SnapshotDirectory target, Source source, PrintWriter output)

@@ -2,30 +2,29 @@ package dev.tutti.cli.snapshot;
 
 import dev.tutti.cli.admin.AdminCommand;
 import dev.tutti.cli.support.CommandException;
-import dev.tutti.replication.snapshot.SnapshotDirectory;
+import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Catalog;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Keyspace;
 import dev.tutti.server.api.ClusterStatus;
 import dev.tutti.server.api.MemberStatus;
-import java.nio.file.Path;
+import dev.tutti.server.backup.BucketLease;
 import java.util.Comparator;
 import java.util.List;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** A command that makes the nodes move data between themselves and a snapshot's directory. */
+/** A command that makes the nodes move data between themselves and a snapshot's directory or bucket. */
 abstract class TransferCommand extends AdminCommand {
-    @Option(
-            names = "--directory",
-            required = true,
-            paramLabel = "DIRECTORY",
-            description = "The snapshot. This machine and every node must have it mounted at this path.")
-    Path directory = Path.of("");
+    @Mixin
+    LocationOptions directory = new LocationOptions();
 
     @Option(names = "--keyspace", split = ",", paramLabel = "NAME", description = "Only these keyspaces.")
     List<String> keyspaceNames = List.of();
 
-    final SnapshotDirectory getDirectory() {
-        return new SnapshotDirectory(directory.toAbsolutePath().normalize());
+    static void requireBucketSupport(ClusterStatus status) {
+        if (!ClusterFeature.BUCKET_SNAPSHOTS.isEnabledAt(status.protocolVersion())) {
+            throw new CommandException(BucketLease.FEATURE_ERROR);
+        }
     }
 
     final Catalog selectKeyspaces(Catalog catalog) {

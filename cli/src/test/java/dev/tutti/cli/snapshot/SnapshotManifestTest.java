@@ -3,12 +3,12 @@ package dev.tutti.cli.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tutti.cli.support.CommandException;
 import dev.tutti.cluster.metadata.ColumnKind;
 import dev.tutti.cluster.metadata.ColumnMetadata;
 import dev.tutti.cluster.metadata.Replication;
 import dev.tutti.cluster.metadata.TableMetadata.ColumnDrop;
 import dev.tutti.cluster.metadata.TableOptions;
+import dev.tutti.replication.snapshot.SnapshotException;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Catalog;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Keyspace;
 import dev.tutti.replication.snapshot.SnapshotProtocol.KeyspaceRanges;
@@ -16,6 +16,7 @@ import dev.tutti.replication.snapshot.SnapshotProtocol.Part;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Source;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Table;
 import dev.tutti.server.api.AdminJson;
+import dev.tutti.server.backup.SnapshotManifest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,7 +45,7 @@ class SnapshotManifestTest {
             SnapshotManifest actual;
             try {
                 actual = SnapshotManifest.read(file);
-            } catch (CommandException e) {
+            } catch (SnapshotException e) {
                 assertThat(e).hasMessageContaining(file.toString());
                 continue;
             }

@@ -32,6 +32,8 @@ public enum ClusterFeature {
     SCHEMA_DETAILS(5),
     /** A node has the keyspace system_traces, and fetches traces from their coordinators. */
     QUERY_TRACING(5),
+    /** Nodes upload snapshots to buckets, restore them from there, and take the calls of a schedule. */
+    BUCKET_SNAPSHOTS(5),
     /** A column can be a counter. */
     COUNTERS(5),
     /** Replicas have {@link dev.tutti.cluster.metadata.InternalTable}s, take forwarded statements, and vote on conditional ones. */

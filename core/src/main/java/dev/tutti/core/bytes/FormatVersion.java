@@ -10,6 +10,8 @@ public enum FormatVersion {
     SORTED_FILE(1, 3),
     SNAPSHOT(1, 2),
     SNAPSHOT_PART(1, 1),
+    /** The index of a bucket's snapshots, and their inventories. */
+    BUCKET_INDEX(1, 1),
     DISK_MARKER(1, 1);
 
     private final int oldest;

@@ -23,6 +23,11 @@ public interface BackgroundScheduler {
     /** Runs a slice of about 1 to 5 ms, which may block, as {@link WorkClass#BACKGROUND}. */
     <T> CompletableFuture<T> runBlocking(JobKind kind, Callable<T> slice);
 
+    /** Like {@link #runBlocking}, for a slice that waits for another machine. Only its processor time delays other slices. */
+    default <T> CompletableFuture<T> runRemote(JobKind kind, Callable<T> slice) {
+        return runBlocking(kind, slice);
+    }
+
     /** Records how long a log write or a block load took, for which a client waited. */
     default void recordDiskLatency(long nowNanos, long latencyNanos) {}
 

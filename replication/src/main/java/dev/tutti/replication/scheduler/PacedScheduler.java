@@ -51,6 +51,15 @@ public final class PacedScheduler implements BackgroundScheduler {
         return submit(new Slice<>(kind, slice, true, task -> loop.submitBlocking(workClass, task)));
     }
 
+    /** An empty slice waits for the turn, so that the remote one takes none of the {@link #MAX_RUNNING_COUNT} slots. */
+    @Override
+    public <T> CompletableFuture<T> runRemote(JobKind kind, Callable<T> slice) {
+        var remote = new Slice<>(kind, slice, false, task -> loop.submitBlocking(WorkClass.BACKUP_COPY, task));
+        return runOnLoop(kind, () -> remote)
+                .thenCompose(_ -> remote.starter.apply(remote::callAndMeasure))
+                .whenComplete((_, _) -> remote.chargeTime());
+    }
+
     @Override
     public <T> CompletableFuture<T> runOnLoop(JobKind kind, Callable<T> slice) {
         return submit(new Slice<>(kind, slice, false, this::callOnLoop));
@@ -116,10 +125,7 @@ public final class PacedScheduler implements BackgroundScheduler {
             runningCount++;
             var _ = starter.apply(this::callAndMeasure).whenComplete((value, failure) -> {
                 runningCount--;
-                long nowNanos = loop.getClock().getMonotonicNanos();
-                processor.charge(nowNanos, cpuNanos);
-                disk.charge(nowNanos, blockedNanos);
-                waitingSlices.charge(kind, Math.min(cpuNanos + blockedNanos, MAX_CHARGE_NANOS));
+                chargeTime();
                 if (failure == null) {
                     result.complete(value);
                 } else {
@@ -127,6 +133,13 @@ public final class PacedScheduler implements BackgroundScheduler {
                 }
                 startSlices();
             });
+        }
+
+        void chargeTime() {
+            long nowNanos = loop.getClock().getMonotonicNanos();
+            processor.charge(nowNanos, cpuNanos);
+            disk.charge(nowNanos, blockedNanos);
+            waitingSlices.charge(kind, Math.min(cpuNanos + blockedNanos, MAX_CHARGE_NANOS));
         }
 
         private T callAndMeasure() throws Exception {

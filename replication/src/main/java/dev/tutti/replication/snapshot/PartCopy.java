@@ -5,17 +5,11 @@ import dev.tutti.core.runtime.FileHandle;
 import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CopyPosition;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CopyProgress;
-import dev.tutti.storage.file.BlockVerifier;
-import dev.tutti.storage.file.FileSummary;
 import dev.tutti.storage.file.SortedFile;
 import dev.tutti.storage.snapshot.SavedView;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +29,7 @@ final class PartCopy implements Closeable {
 
     private final FileSystem fileSystem;
     private final LinkStore links;
+    private final PartSource source;
     private final SnapshotDirectory directory;
     private final String partName;
     private final Path partFile;
@@ -45,9 +40,7 @@ final class PartCopy implements Closeable {
 
     private CopyPosition position;
 
-    /** Both stay open between slices, because a file of format version 1 can have megabytes of root index. */
-    private @Nullable SortedFile source;
-
+    /** Stays open between slices, because a file of format version 1 can have megabytes of root index. */
     private @Nullable SortedFile savedFile;
 
     /** How much of the current file's copy is durable; negative until that is known. */
@@ -55,8 +48,6 @@ final class PartCopy implements Closeable {
 
     private long copiedBytes;
     private boolean isComplete;
-    private @Nullable FileSummary damagedSource;
-    private boolean hasFoundCorruptFooter;
 
     PartCopy(
             FileSystem fileSystem,
@@ -70,6 +61,7 @@ final class PartCopy implements Closeable {
         this.partName = partName;
         this.position = position;
         partFile = directory.getPart(partName);
+        source = new PartSource(fileSystem, links, partName);
     }
 
     /** Returns whether more remains. */
@@ -106,13 +98,7 @@ final class PartCopy implements Closeable {
                 LOGGER.warn("Copying {} again, because it is unusable: {}", file, e.toString());
             }
         }
-        try {
-            copyFileSlice(savedView, name, partialFile);
-        } catch (MalformedDataException e) {
-            damagedSource = source == null ? null : source.getSummary();
-            hasFoundCorruptFooter = source == null;
-            throw new SnapshotException("file " + links.getPath(partName, name) + " is damaged: " + e.getMessage());
-        }
+        copyFileSlice(savedView, name, partialFile);
     }
 
     private void verifyFileSlice(SavedView savedView, Path file) throws IOException {
@@ -120,7 +106,7 @@ final class PartCopy implements Closeable {
             savedFile = savedView.openFile(fileSystem, file, position.fileIndex());
         }
         long endOffset = position.verifiedBytes() + VERIFIED_SLICE_BYTES;
-        verifySpan(savedView, savedFile, position.verifiedBytes(), endOffset);
+        savedView.verifySpan(savedFile, position.fileIndex(), position.verifiedBytes(), endOffset);
         if (endOffset < savedFile.getSizeBytes()) {
             position = new CopyPosition(position.fileIndex(), endOffset, position.isCopied());
         } else {
@@ -130,10 +116,7 @@ final class PartCopy implements Closeable {
     }
 
     private void copyFileSlice(SavedView savedView, String name, Path partialFile) throws IOException {
-        if (source == null) {
-            source = savedView.openFile(fileSystem, links.getPath(partName, name), position.fileIndex());
-        }
-        long sizeBytes = source.getSizeBytes();
+        long sizeBytes = source.openFile(savedView, position.fileIndex()).getSizeBytes();
         try (FileHandle target = fileSystem.open(partialFile, FileSystem.Mode.WRITE)) {
             if (durableBytes < 0) {
                 // A crash may have extended the file by a slice without its content.
@@ -143,8 +126,11 @@ final class PartCopy implements Closeable {
                 throw new SnapshotException("the partial copy " + partialFile + " was deleted or truncated meanwhile");
             }
             int length = (int) Math.min(SLICE_BYTES, sizeBytes - durableBytes);
-            verifySpan(savedView, source, durableBytes, durableBytes + length);
-            target.write(durableBytes, source.readBytes(durableBytes, length), 0, length);
+            target.write(
+                    durableBytes,
+                    source.readVerified(savedView, position.fileIndex(), durableBytes, length),
+                    0,
+                    length);
             target.sync();
             durableBytes += length;
             copiedBytes += length;
@@ -157,33 +143,17 @@ final class PartCopy implements Closeable {
         }
     }
 
-    private void verifySpan(SavedView savedView, SortedFile file, long startOffset, long endOffset) throws IOException {
-        BlockVerifier.verifySpan(
-                file,
-                startOffset,
-                endOffset,
-                savedView.manifest().files().get(position.fileIndex()).damagedBlocks());
-    }
-
     @Override
     public void close() throws IOException {
-        List<SortedFile> openFiles =
-                Stream.of(source, savedFile).filter(Objects::nonNull).toList();
-        source = null;
-        savedFile = null;
-        for (SortedFile file : openFiles) {
-            file.close();
+        source.close();
+        if (savedFile != null) {
+            savedFile.close();
+            savedFile = null;
         }
     }
 
-    /** Describes the node's own file in which this copy has found a corrupt block, if any. */
-    Optional<FileSummary> findDamagedSource() {
-        return Optional.ofNullable(damagedSource);
-    }
-
-    /** Returns whether one of the node's own files is too corrupt to be opened again. */
-    boolean hasFoundCorruptFooter() {
-        return hasFoundCorruptFooter;
+    PartSource getSource() {
+        return source;
     }
 
     CopyProgress getProgress() {

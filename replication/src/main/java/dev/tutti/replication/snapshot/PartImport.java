@@ -106,9 +106,10 @@ final class PartImport {
     }
 
     private static SavedViewReader openPart(FileSystem fileSystem, PartImportRequest request) throws IOException {
-        var directory = new SnapshotDirectory(Path.of(request.directory()));
+        BucketLocation bucket = request.bucket();
+        var directory = bucket == null ? new SnapshotDirectory(Path.of(request.directory())) : bucket.getDirectory();
         Path partFile = directory.getPart(request.partName());
-        if (!fileSystem.exists(partFile)) {
+        if (bucket == null && !fileSystem.exists(partFile)) {
             throw directory.createNotMountedError(partFile);
         }
         return new SavedViewReader(
@@ -146,7 +147,8 @@ final class PartImport {
     }
 
     private static SnapshotException createTimeoutError() {
-        return new SnapshotException("a read of a snapshot's files has timed out; check this node's mount");
+        return new SnapshotException(
+                "a read of a snapshot's files has timed out; check this node's mount or its connection to the bucket");
     }
 
     private List<Mutation> readBatch() throws StorageException {

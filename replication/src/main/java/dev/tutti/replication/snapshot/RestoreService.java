@@ -12,6 +12,7 @@ import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.core.runtime.Futures;
+import dev.tutti.core.runtime.ObjectStore;
 import dev.tutti.replication.request.DataService;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CompletionRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.ImportProgress;
@@ -28,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * A node's side of a restore. It keeps no state, so any request can be repeated, on any node. Thread-safe.
@@ -44,16 +46,22 @@ public final class RestoreService {
     private final List<EventLoop> loops;
     private final List<DataService> dataServices;
     private final FileSystem fileSystem;
+    private final Function<BucketLocation, ObjectStore> objectStores;
     private final AtomicInteger importCount = new AtomicInteger();
     private final AtomicInteger readTimeoutCount = new AtomicInteger();
 
     /** Each of dataServices is confined to the loop with its index. */
     public RestoreService(
-            ClusterService cluster, List<EventLoop> loops, List<DataService> dataServices, FileSystem fileSystem) {
+            ClusterService cluster,
+            List<EventLoop> loops,
+            List<DataService> dataServices,
+            FileSystem fileSystem,
+            Function<BucketLocation, ObjectStore> objectStores) {
         this.cluster = cluster;
         this.loops = loops;
         this.dataServices = dataServices;
         this.fileSystem = fileSystem;
+        this.objectStores = objectStores;
     }
 
     /** Creates what is missing of the catalog. Changes nothing if one of its tables exists outside this restore. */
@@ -91,9 +99,11 @@ public final class RestoreService {
     }
 
     public CompletableFuture<ImportProgress> importPart(PartImportRequest request) {
+        BucketLocation bucket = request.bucket();
+        FileSystem source = bucket == null ? fileSystem : new BucketFileSystem(objectStores.apply(bucket), bucket);
         return callRestorer(
                 request.target(),
-                (loop, restorer) -> PartImport.run(loop, fileSystem, restorer, request, readTimeoutCount));
+                (loop, restorer) -> PartImport.run(loop, source, restorer, request, readTimeoutCount));
     }
 
     public CompletableFuture<Void> importPage(PageImportRequest request) {

@@ -1,5 +1,6 @@
 package dev.tutti.replication.snapshot;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tutti.cluster.metadata.ColumnMetadata;
 import dev.tutti.cluster.metadata.Replication;
 import dev.tutti.cluster.metadata.RestoreState;
@@ -10,6 +11,7 @@ import dev.tutti.cluster.metadata.TypeMetadata;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,13 +86,15 @@ public final class SnapshotProtocol {
      * Makes a node link the files that hold the ranges of those of tables that are in their keyspaces.
      *
      * @param excludesOtherTables whether files that also hold other tables are rewritten without them
+     * @param bucket replaces directory if it is not null
      */
     public record CaptureRequest(
             String directory,
             ConfirmedEpoch epoch,
             List<Table> tables,
             List<KeyspaceRanges> ranges,
-            boolean excludesOtherTables) {}
+            boolean excludesOtherTables,
+            @JsonProperty(required = false) @Nullable BucketLocation bucket) {}
 
     /**
      * What one shard of the node at address captured.
@@ -118,6 +122,80 @@ public final class SnapshotProtocol {
 
     /** @param copiedBytes what this request copied */
     public record CopyProgress(long copiedBytes, boolean isComplete, CopyPosition position) {}
+
+    /**
+     * A file of a part, as an object of a bucket.
+     *
+     * @param name see {@link BucketKeys#addNumber}
+     * @param verifiedTag an object that has this entity tag is not read back; null to read it back in any case
+     */
+    public record StoredFile(String name, @Nullable String verifiedTag) {}
+
+    /**
+     * How far a part is uploaded and verified. A file passes through INSPECT and VERIFY. If its object is missing or
+     * unusable, it passes through UPLOAD and then both again.
+     *
+     * @param fileIndex the files below it are done
+     * @param isUploaded whether this attempt has uploaded that file
+     * @param uploadId and chunkTags describe the multipart upload of a large file, in UPLOAD
+     * @param entityTag of the object whose first verifiedBytes are intact, in VERIFY
+     */
+    public record UploadPosition(
+            int fileIndex,
+            UploadPhase phase,
+            boolean isUploaded,
+            @Nullable String uploadId,
+            List<String> chunkTags,
+            @Nullable String entityTag,
+            long verifiedBytes) {
+        public static UploadPosition atFile(int fileIndex) {
+            return new UploadPosition(fileIndex, UploadPhase.INSPECT, false, null, List.of(), null, 0);
+        }
+
+        UploadPosition beginUpload() {
+            return withUploadId(null);
+        }
+
+        UploadPosition withUploadId(@Nullable String newId) {
+            return new UploadPosition(fileIndex, UploadPhase.UPLOAD, false, newId, List.of(), null, 0);
+        }
+
+        UploadPosition addChunk(String chunkTag) {
+            List<String> tags =
+                    Stream.concat(chunkTags.stream(), Stream.of(chunkTag)).toList();
+            return new UploadPosition(fileIndex, phase, false, uploadId, tags, null, 0);
+        }
+
+        UploadPosition finishUpload() {
+            return new UploadPosition(fileIndex, UploadPhase.INSPECT, true, null, List.of(), null, 0);
+        }
+
+        UploadPosition continueVerification(String objectTag, long offset) {
+            return new UploadPosition(fileIndex, UploadPhase.VERIFY, isUploaded, null, List.of(), objectTag, offset);
+        }
+    }
+
+    public enum UploadPhase {
+        INSPECT,
+        UPLOAD,
+        VERIFY
+    }
+
+    /**
+     * Makes the node that captured a part upload it for a few seconds.
+     *
+     * @param number of the attempt; see {@link BucketKeys}
+     * @param files in the order of {@link Part#fileNames}
+     */
+    public record UploadRequest(
+            BucketLocation bucket, long number, String partName, List<StoredFile> files, UploadPosition position) {}
+
+    /**
+     * @param uploadedBytes what this request uploaded
+     * @param entityTags of the files that this request has finished
+     */
+    public record UploadProgress(
+            long uploadedBytes, List<String> entityTags, boolean isComplete, UploadPosition position) {}
 
     /** @param snapshotId marks the tables of this restore until it is complete */
     public record RestoreRequest(String snapshotId, Catalog catalog) {}
@@ -149,9 +227,15 @@ public final class SnapshotProtocol {
      * Makes any node restore some ranges of a part for a few seconds.
      *
      * @param afterKey null at first; then the {@link ImportProgress#lastKey} of the previous request
+     * @param bucket replaces directory if it is not null
      */
     public record PartImportRequest(
-            RestoreTarget target, String directory, String partName, byte[] rangeBits, byte @Nullable [] afterKey) {}
+            RestoreTarget target,
+            String directory,
+            String partName,
+            byte[] rangeBits,
+            byte @Nullable [] afterKey,
+            @JsonProperty(required = false) @Nullable BucketLocation bucket) {}
 
     /** @param lastKey the last partition that is restored; null if none remains */
     public record ImportProgress(long rowCount, byte @Nullable [] lastKey) {}

@@ -12,6 +12,7 @@ import dev.tutti.core.runtime.BackgroundScheduler.JobKind;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.core.runtime.Futures;
+import dev.tutti.core.runtime.ObjectStore;
 import dev.tutti.core.runtime.WorkClass;
 import dev.tutti.replication.ShardContext;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Capture;
@@ -28,11 +29,14 @@ import dev.tutti.replication.snapshot.SnapshotProtocol.PlanRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Role;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Source;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Table;
+import dev.tutti.replication.snapshot.SnapshotProtocol.UploadProgress;
+import dev.tutti.replication.snapshot.SnapshotProtocol.UploadRequest;
 import dev.tutti.replication.transfer.LocalScan;
 import dev.tutti.replication.transfer.Purpose;
 import dev.tutti.storage.ScanRequest;
 import dev.tutti.storage.file.FileSummary;
 import dev.tutti.storage.rows.KeySelection;
+import java.io.Closeable;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -41,6 +45,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +60,7 @@ public final class SnapshotService {
     private final ClusterService cluster;
     private final List<ShardContext> shards;
     private final FileSystem fileSystem;
+    private final Function<BucketLocation, ObjectStore> objectStores;
     private final EventLoop firstLoop;
     private final LinkStore links;
 
@@ -62,16 +70,25 @@ public final class SnapshotService {
      */
     private final List<CompletableFuture<?>> lastCopies;
 
+    /** The same for uploads, which a hung mount must not delay. */
+    private final List<CompletableFuture<?>> lastUploads;
+
     /** The loops of the shards whose {@link #startDamageScan} is running. */
     private final Set<EventLoop> scanningLoops = ConcurrentHashMap.newKeySet();
 
     /** @param linkDirectory on the file system of the shards' files */
     public SnapshotService(
-            ClusterService cluster, List<ShardContext> shards, FileSystem fileSystem, Path linkDirectory) {
+            ClusterService cluster,
+            List<ShardContext> shards,
+            FileSystem fileSystem,
+            Function<BucketLocation, ObjectStore> objectStores,
+            Path linkDirectory) {
         this.cluster = cluster;
         this.shards = shards;
         this.fileSystem = fileSystem;
         lastCopies = new ArrayList<>(Collections.nCopies(shards.size(), CompletableFuture.completedFuture(null)));
+        lastUploads = new ArrayList<>(lastCopies);
+        this.objectStores = objectStores;
         firstLoop = shards.getFirst().loop();
         links = new LinkStore(fileSystem, linkDirectory, firstLoop.getClock());
     }
@@ -166,7 +183,9 @@ public final class SnapshotService {
     public CompletableFuture<Capture> capture(CaptureRequest request) {
         // At an earlier epoch, this node may take itself for a replica of ranges that have moved away.
         ConfirmedEpoch epoch = request.epoch();
-        return openDirectory(request.directory())
+        BucketLocation bucket = request.bucket();
+        CompletableFuture<?> accessCheck = bucket == null ? openDirectory(request.directory()) : requireIndex(bucket);
+        return accessCheck
                 .thenCompose(_ -> cluster.fetchEpoch(epoch.epoch(), epoch.address()))
                 .thenCompose(_ -> {
                     var parts = new ArrayList<CompletableFuture<Part>>();
@@ -197,43 +216,83 @@ public final class SnapshotService {
 
     /** Copies for {@link SnapshotProtocol#STEP_NANOS}, at the pace of the background scheduler. */
     public CompletableFuture<CopyProgress> copy(CopyRequest request) {
-        int shardIndex = ShardCapture.parseShardIndex(request.partName()) % shards.size();
-        ShardContext shard = shards.get(shardIndex);
         return openDirectory(request.directory())
-                .thenComposeAsync(
-                        directory -> {
-                            CompletableFuture<CopyProgress> progress = lastCopies
-                                    .get(shardIndex)
-                                    .handle((_, _) -> directory)
-                                    .thenCompose(_ -> copyForOneStep(shard, directory, request));
-                            lastCopies.set(shardIndex, progress);
-                            return progress;
-                        },
-                        shard.loop());
+                .thenCompose(directory -> enqueueStep(
+                        lastCopies, request.partName(), shard -> copyForOneStep(shard, directory, request)));
+    }
+
+    /** Like {@link #copy}, to a bucket. */
+    public CompletableFuture<UploadProgress> upload(UploadRequest request) {
+        return enqueueStep(lastUploads, request.partName(), shard -> uploadForOneStep(shard, request));
+    }
+
+    private <T> CompletableFuture<T> enqueueStep(
+            List<CompletableFuture<?>> lastSteps, String partName, Function<ShardContext, CompletableFuture<T>> step) {
+        int shardIndex = ShardCapture.parseShardIndex(partName) % shards.size();
+        ShardContext shard = shards.get(shardIndex);
+        return Futures.callOn(shard.loop(), () -> {
+            CompletableFuture<T> result =
+                    lastSteps.get(shardIndex).handle((_, _) -> shard).thenCompose(step);
+            lastSteps.set(shardIndex, result);
+            return result;
+        });
     }
 
     private CompletableFuture<CopyProgress> copyForOneStep(
             ShardContext shard, SnapshotDirectory directory, CopyRequest request) {
         var copy = new PartCopy(fileSystem, links, directory, request.partName(), request.position());
+        return runSlices(
+                        shard,
+                        () -> shard.scheduler().runBlocking(JobKind.SNAPSHOT, copy::copySlice),
+                        () -> true,
+                        copy.getSource(),
+                        copy)
+                .thenApply(_ -> copy.getProgress());
+    }
+
+    private CompletableFuture<UploadProgress> uploadForOneStep(ShardContext shard, UploadRequest request) {
+        var source = new PartSource(fileSystem, links, request.partName());
+        var upload = new PartUpload(source, links, objectStores.apply(request.bucket()), request);
+        return runSlices(
+                        shard,
+                        () -> upload.isNextSliceRemote()
+                                ? shard.scheduler().runRemote(JobKind.SNAPSHOT, upload::runSlice)
+                                : shard.scheduler().runBlocking(JobKind.SNAPSHOT, upload::runSlice),
+                        upload::hasAdvanced,
+                        source,
+                        upload)
+                .thenApply(_ -> upload.getProgress());
+    }
+
+    /**
+     * Runs slices until one returns false, or the step's time is over and canPause holds. Then starts the repair of the
+     * damage that source has found, and closes job.
+     */
+    private CompletableFuture<?> runSlices(
+            ShardContext shard,
+            Supplier<CompletableFuture<Boolean>> runSlice,
+            BooleanSupplier canPause,
+            PartSource source,
+            Closeable job) {
         long startNanos = shard.getMonotonicNanos();
         CompletableFuture<Void> step = Futures.repeatWhile(
                 shard.loop(),
-                () -> shard.scheduler()
-                        .runBlocking(JobKind.SNAPSHOT, copy::copySlice)
-                        .thenApply(hasMore ->
-                                hasMore && shard.getMonotonicNanos() - startNanos < SnapshotProtocol.STEP_NANOS));
-        return step.handle((_, _) -> copy)
+                () -> runSlice.get()
+                        .thenApply(hasMore -> hasMore
+                                && (shard.getMonotonicNanos() - startNanos < SnapshotProtocol.STEP_NANOS
+                                        || !canPause.getAsBoolean())));
+        return step.handle((_, _) -> job)
                 .thenRun(() -> {
-                    copy.findDamagedSource().ifPresent(file -> startDamageScan(shard, file));
-                    if (copy.hasFoundCorruptFooter()) {
+                    source.findDamagedFile().ifPresent(file -> startDamageScan(shard, file));
+                    if (source.hasFoundCorruptFooter()) {
                         startFooterRepair(shard);
                     }
                 })
                 .thenCompose(_ -> shard.loop().submitBlocking(WorkClass.BACKGROUND, () -> {
-                    copy.close();
-                    return copy.getProgress();
+                    job.close();
+                    return job;
                 }))
-                .thenCombine(step, (progress, _) -> progress);
+                .thenCompose(_ -> step);
     }
 
     /** Has storage read the tables and ranges of file, so that it reports the damage and the shard rebuilds them. */
@@ -279,5 +338,18 @@ public final class SnapshotService {
                     }
                     return directory;
                 }));
+    }
+
+    /** Keeps a node that cannot use the bucket from capturing files, whose links would stay until they expire. */
+    private CompletableFuture<?> requireIndex(BucketLocation bucket) {
+        return Futures.callOn(
+                firstLoop,
+                () -> firstLoop.submitBlocking(
+                        WorkClass.BACKUP,
+                        () -> objectStores
+                                .apply(bucket)
+                                .findHead(BucketKeys.INDEX)
+                                .orElseThrow(() -> new SnapshotException("this node cannot see " + bucket + "/"
+                                        + BucketKeys.INDEX + "; give all nodes the same S3 endpoint"))));
     }
 }

@@ -44,8 +44,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class PartCopyTest {
     private static final SnapshotDirectory DIRECTORY = new SnapshotDirectory(Path.of("/backup"));
     private static final Path DATA_DIRECTORY = Path.of("/data");
-    private static final String PART_NAME = "0-1";
-    private static final String FILE_NAME = "a.sst";
+    static final String PART_NAME = "0-1";
+    static final String FILE_NAME = "a.sst";
     private static final Path SAVED_FILE = DIRECTORY.getFileDirectory().resolve(FILE_NAME);
     private static final int MIB = 1 << 20;
 
@@ -57,25 +57,31 @@ final class PartCopyTest {
 
     @BeforeEach
     void linkPart() throws IOException {
-        for (Path directory : List.of(DATA_DIRECTORY, DIRECTORY.getFileDirectory(), DIRECTORY.getPartDirectory())) {
-            fileSystem.createDirectories(directory);
-        }
+        fileSystem.createDirectories(DIRECTORY.getFileDirectory());
+        fileSystem.createDirectories(DIRECTORY.getPartDirectory());
+        content = linkPart(fileSystem, links, 5 * MIB);
+    }
+
+    /** Captures a part with one file of a little over minBytes, and returns that file's content. */
+    static byte[] linkPart(FileSystem fileSystem, LinkStore links, int minBytes) throws IOException {
+        fileSystem.createDirectories(DATA_DIRECTORY);
         var store = new FileStore(DATA_DIRECTORY, fileSystem, StorageSettings.createDefault(16, 0), 0, 1);
-        SortedFile file = writeFile(store);
+        SortedFile file = writeFile(store, minBytes);
         Path source = store.getPath(file.getId());
-        content = fileSystem.readAllBytes(source);
+        byte[] content = fileSystem.readAllBytes(source);
         Manifest manifest = Manifest.createEmpty(new Manifest.Layout(16, MIB, 512, 0, true, 0, 1, false), 0)
                 .addFiles(List.of(file), 0, _ -> 0);
         links.linkPart(PART_NAME, new CapturedView(new SavedView(manifest, List.of(FILE_NAME)), List.of(source)));
         file.delete();
+        return content;
     }
 
-    /** Writes a little over 5 MiB of incompressible rows. */
-    private static SortedFile writeFile(FileStore store) throws IOException {
+    /** Writes incompressible rows. */
+    private static SortedFile writeFile(FileStore store, int minBytes) throws IOException {
         SortedFileWriter writer = store.createWriter(FileOptions.of(4 << 10, false));
         var random = new SplittableRandom(1);
         var value = new byte[1 << 10];
-        for (int token = 0; token < 5 * MIB / value.length; token++) {
+        for (int token = 0; token < minBytes / value.length; token++) {
             random.nextBytes(value);
             var rows = new RowListWriter();
             rows.beginRow(RowKeys.createRegularKey(Bytes.EMPTY));

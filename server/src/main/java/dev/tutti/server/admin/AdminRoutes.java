@@ -146,6 +146,9 @@ final class AdminRoutes {
                         request -> snapshots.get().capture(request)),
                 HttpRoute.ofEndpoint(
                         AdminEndpoint.COPY_SNAPSHOT, request -> snapshots.get().copy(request)),
+                HttpRoute.ofEndpoint(
+                        AdminEndpoint.UPLOAD_SNAPSHOT,
+                        request -> snapshots.get().upload(request)),
                 createLoggedRoute(
                         AdminEndpoint.BEGIN_RESTORE, request -> restores.get().beginRestore(request)),
                 HttpRoute.ofEndpoint(

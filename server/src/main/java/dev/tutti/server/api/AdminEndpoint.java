@@ -16,6 +16,8 @@ import dev.tutti.replication.snapshot.SnapshotProtocol.ProgressRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.RestoreProgress;
 import dev.tutti.replication.snapshot.SnapshotProtocol.RestoreRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Source;
+import dev.tutti.replication.snapshot.SnapshotProtocol.UploadProgress;
+import dev.tutti.replication.snapshot.SnapshotProtocol.UploadRequest;
 import dev.tutti.server.stall.Stall;
 import java.util.List;
 import java.util.Objects;
@@ -143,6 +145,8 @@ public record AdminEndpoint<Q, R>(String path, boolean isCommand, Class<Q> reque
             new AdminEndpoint<>("/api/snapshot/capture", true, CaptureRequest.class, Capture.class);
     public static final AdminEndpoint<CopyRequest, CopyProgress> COPY_SNAPSHOT =
             new AdminEndpoint<>("/api/snapshot/copy", true, CopyRequest.class, CopyProgress.class);
+    public static final AdminEndpoint<UploadRequest, UploadProgress> UPLOAD_SNAPSHOT =
+            new AdminEndpoint<>("/api/snapshot/upload", true, UploadRequest.class, UploadProgress.class);
     public static final AdminEndpoint<RestoreRequest, RestoreProgress> BEGIN_RESTORE =
             new AdminEndpoint<>("/api/restore/begin", true, RestoreRequest.class, RestoreProgress.class);
     public static final AdminEndpoint<PartImportRequest, ImportProgress> IMPORT_PART =

@@ -211,6 +211,16 @@ final class NodeMetrics {
         server.certificateExpiry()
                 .ifPresent(expiry -> addGauge(
                         "certificate_expiry_timestamp_seconds", "When node.pem expires", expiry.getEpochSecond()));
+        server.backup().ifPresent(backup -> {
+            addGauge(
+                    "backup_timestamp_seconds",
+                    "When the latest complete snapshot at backup.location began; 0 if this node knows of none",
+                    backup.lastStartTime().getEpochSecond());
+            addGauge(
+                    "backup_interval_seconds",
+                    "The setting backup.interval",
+                    backup.interval().toSeconds());
+        });
     }
 
     private void addClusterMetrics() {

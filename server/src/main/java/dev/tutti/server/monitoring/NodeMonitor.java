@@ -9,6 +9,7 @@ import dev.tutti.server.api.NodeHistory;
 import dev.tutti.server.api.NodeReport;
 import dev.tutti.server.api.ProcessState;
 import dev.tutti.server.api.RequestReport;
+import dev.tutti.server.backup.BackupSchedule.BackupStatus;
 import dev.tutti.server.runtime.BlockLoaders;
 import dev.tutti.server.runtime.NodeThreads;
 import dev.tutti.server.stall.Stall;
@@ -34,7 +35,8 @@ public final class NodeMonitor {
             BlockLoaders blockLoaders,
             int clientConnectionCount,
             Optional<Instant> certificateExpiry,
-            Optional<String> peerIncompatibility) {}
+            Optional<String> peerIncompatibility,
+            Optional<BackupStatus> backup) {}
 
     private static final int SAMPLED_PEER_COUNT = 3;
 

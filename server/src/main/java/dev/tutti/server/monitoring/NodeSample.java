@@ -6,6 +6,7 @@ import dev.tutti.replication.convergence.ConvergenceStatus;
 import dev.tutti.replication.request.BatchStatistics;
 import dev.tutti.server.api.NodeReport;
 import dev.tutti.server.api.Transfer;
+import dev.tutti.server.backup.BackupSchedule.BackupStatus;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -165,6 +166,9 @@ record NodeSample(
         if (sumShards(shard -> shard.convergence().counters().auditRepairedRowCount()) > 0) {
             warnings.add("the audit repaired rows that were lost after being confirmed; check the disks");
         }
+        server.backup()
+                .flatMap(BackupStatus::error)
+                .ifPresent(error -> warnings.add("the scheduled snapshot failed: " + error));
         server.certificateExpiry()
                 .filter(expiry -> expiry.isBefore(Instant.now().plus(CERTIFICATE_WARNING_PERIOD)))
                 .ifPresent(_ -> warnings.add("the TLS certificate expires within " + CERTIFICATE_WARNING_PERIOD.toDays()

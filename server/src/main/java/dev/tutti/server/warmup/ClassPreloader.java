@@ -32,7 +32,8 @@ public final class ClassPreloader {
     public static void preloadModules() {
         for (Class<?> member :
                 List.of(Mutation.class, StorageEngine.class, DataNode.class, CqlService.class, ClassPreloader.class)) {
-            preloadJar(member, _ -> true);
+            // The references of that package would load the AWS SDK.
+            preloadJar(member, name -> !name.startsWith("dev.tutti.server.backup."));
         }
     }
 

@@ -18,6 +18,7 @@ import dev.tutti.replication.ShardContext;
 import dev.tutti.replication.convergence.ConvergenceStatus;
 import dev.tutti.simulator.model.History;
 import dev.tutti.testkit.simulation.SimulatedClock;
+import dev.tutti.testkit.simulation.SimulatedObjectStore;
 import dev.tutti.testkit.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -60,6 +61,7 @@ public final class SimulatedCluster {
     private final MetadataAgreement agreement = new MetadataAgreement();
     private final List<Consumer<ClusterMetadata>> metadataObservers = new ArrayList<>();
     private final History history;
+    private final SimulatedObjectStore objectStore = new SimulatedObjectStore();
     private final UnnoticedOldDisk unnoticedOldDisk = new UnnoticedOldDisk(this);
     private @Nullable ClusterMetadata latestMetadata;
     private BiConsumer<SimulatedNode, Throwable> failureHandler = (node, failure) -> {
@@ -78,6 +80,11 @@ public final class SimulatedCluster {
 
     public UnnoticedOldDisk getUnnoticedOldDisk() {
         return unnoticedOldDisk;
+    }
+
+    /** Returns the bucket that all nodes see, whatever location they name. */
+    public SimulatedObjectStore getObjectStore() {
+        return objectStore;
     }
 
     public Simulation getSimulation() {

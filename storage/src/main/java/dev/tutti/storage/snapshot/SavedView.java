@@ -7,6 +7,7 @@ import dev.tutti.core.bytes.MirroredFormat;
 import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.storage.StorageSettings;
 import dev.tutti.storage.catalog.Manifest;
+import dev.tutti.storage.file.BlockVerifier;
 import dev.tutti.storage.file.FileStore;
 import dev.tutti.storage.file.SortedFile;
 import java.io.IOException;
@@ -44,7 +45,12 @@ public record SavedView(
 
     /** Blocks. */
     public void write(FileSystem fileSystem, Path file) throws IOException {
-        fileSystem.replaceAtomically(file, FORMAT.encode(Cbor.encode(this)));
+        fileSystem.replaceAtomically(file, encode());
+    }
+
+    /** Returns the content of the file that {@link #read} reads. */
+    public byte[] encode() {
+        return FORMAT.encode(Cbor.encode(this));
     }
 
     /** Blocks. */
@@ -73,11 +79,21 @@ public record SavedView(
         return file;
     }
 
+    /** See {@link BlockVerifier#verifySpan}. Blocks. */
+    public void verifySpan(SortedFile file, int fileIndex, long startOffset, long endOffset) throws IOException {
+        BlockVerifier.verifySpan(
+                file, startOffset, endOffset, manifest.files().get(fileIndex).damagedBlocks());
+    }
+
+    public long getSizeBytes(int fileIndex) {
+        return manifest.files().get(fileIndex).sizeBytes();
+    }
+
     /** Counts a file once, although it may have several entries. */
     public long getSizeBytes() {
         return IntStream.range(0, fileNames.size())
                 .filter(index -> fileNames.indexOf(fileNames.get(index)) == index)
-                .mapToLong(index -> manifest.files().get(index).sizeBytes())
+                .mapToLong(this::getSizeBytes)
                 .sum();
     }
 

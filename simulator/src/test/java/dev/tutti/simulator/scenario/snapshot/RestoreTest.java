@@ -422,6 +422,7 @@ class RestoreTest {
                 SnapshotDriver.DIRECTORY.root().toString(),
                 part.name(),
                 part.ranges().getFirst().rangeBits(),
+                null,
                 null);
     }
 

@@ -9,6 +9,7 @@ import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.core.runtime.RpcException;
 import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.replication.snapshot.BucketKeys;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Capture;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Part;
 import dev.tutti.replication.snapshot.SnapshotProtocol.PlanRequest;
@@ -20,6 +21,7 @@ import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.storage.snapshot.SavedView;
 import dev.tutti.testkit.simulation.SimulatedDisk;
+import dev.tutti.testkit.simulation.SimulatedObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -54,6 +56,24 @@ class SnapshotCaptureTest {
         scenario.resumeRepair();
 
         assertThat(copyAndRestore(scenario.simulation.await(capture))).containsExactly(3);
+    }
+
+    @Test
+    void uploadAfterPowerLossReplacesCorruptObjectsAndRestores() {
+        SimulatedObjectStore store = scenario.cluster.getObjectStore();
+        var _ = driver.uploadParts(scenario.simulation.await(driver.startCapture()));
+        store.getKeys().stream()
+                .filter(name -> name.startsWith(BucketKeys.FILES))
+                .forEach(name -> store.flipBit(name, 0));
+        scenario.writeToAll(key, scenario.createValue(0, 4));
+        Capture capture = scenario.simulation.await(driver.startCapture());
+        scenario.restart(saver);
+
+        Capture uploaded = driver.uploadParts(capture);
+
+        RestoreTarget target = driver.beginRestore().targets().getFirst();
+        driver.importParts(uploaded, target, SnapshotDriver.BUCKET);
+        assertThat(driver.readValues(target, ConsistencyLevel.QUORUM)).containsExactly(4, 2);
     }
 
     @Test

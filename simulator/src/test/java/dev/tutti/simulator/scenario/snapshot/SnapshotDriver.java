@@ -7,6 +7,8 @@ import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.RowSlice;
 import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.replication.snapshot.BucketKeys;
+import dev.tutti.replication.snapshot.BucketLocation;
 import dev.tutti.replication.snapshot.SnapshotDirectory;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Capture;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CaptureRequest;
@@ -21,6 +23,10 @@ import dev.tutti.replication.snapshot.SnapshotProtocol.PartImportRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.RestoreProgress;
 import dev.tutti.replication.snapshot.SnapshotProtocol.RestoreRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.RestoreTarget;
+import dev.tutti.replication.snapshot.SnapshotProtocol.StoredFile;
+import dev.tutti.replication.snapshot.SnapshotProtocol.UploadPosition;
+import dev.tutti.replication.snapshot.SnapshotProtocol.UploadProgress;
+import dev.tutti.replication.snapshot.SnapshotProtocol.UploadRequest;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.model.Atom;
@@ -38,6 +44,7 @@ import java.util.concurrent.TimeUnit;
 /** Sends the requests of the commands to one node, which saves its ranges to its own disk and restores them as new tables. */
 final class SnapshotDriver {
     static final SnapshotDirectory DIRECTORY = new SnapshotDirectory(Path.of("/backup"));
+    static final BucketLocation BUCKET = new BucketLocation("bucket", "prefix", null);
     static final String FIRST_RESTORED_TABLE = SimulatedCluster.TABLES.getFirst() + "2";
 
     final Catalog catalog;
@@ -92,7 +99,8 @@ final class SnapshotDriver {
                 epoch,
                 savesOnlyFirstTable ? catalog.tables().subList(0, 1) : catalog.tables(),
                 listRanges(saver),
-                savesOnlyFirstTable);
+                savesOnlyFirstTable,
+                null);
         return saver.call(node -> node.getSnapshots().capture(request));
     }
 
@@ -107,6 +115,30 @@ final class SnapshotDriver {
         return capture;
     }
 
+    CompletableFuture<UploadProgress> startUpload(Part part) {
+        List<StoredFile> files = part.fileNames().stream()
+                .map(name -> new StoredFile(BucketKeys.addNumber(1, name), null))
+                .toList();
+        var request = new UploadRequest(BUCKET, 1, part.name(), files, UploadPosition.atFile(0));
+        return saver.call(node -> node.getSnapshots().upload(request));
+    }
+
+    /** Returns the parts under their names in the bucket. */
+    Capture uploadParts(Capture capture) {
+        capture.parts()
+                .forEach(part -> assertThat(
+                                scenario.simulation.await(startUpload(part)).isComplete())
+                        .isTrue());
+        return new Capture(capture.parts().stream()
+                .map(part -> new Part(
+                        BucketKeys.addNumber(1, part.name()),
+                        part.address(),
+                        part.ranges(),
+                        List.of(),
+                        part.sizeBytes()))
+                .toList());
+    }
+
     Capture saveParts() {
         return copyParts(scenario.simulation.await(startCapture()));
     }
@@ -117,6 +149,10 @@ final class SnapshotDriver {
 
     /** Returns the number of rows that the node reports. */
     long importParts(Capture capture, RestoreTarget target) {
+        return importParts(capture, target, null);
+    }
+
+    long importParts(Capture capture, RestoreTarget target, BucketLocation bucket) {
         long rowCount = 0;
         for (Part part : capture.parts()) {
             var request = new PartImportRequest(
@@ -124,7 +160,8 @@ final class SnapshotDriver {
                     DIRECTORY.root().toString(),
                     part.name(),
                     part.ranges().getFirst().rangeBits(),
-                    null);
+                    null,
+                    bucket);
             var progress = scenario.simulation.await(
                     saver.call(node -> node.getRestores().importPart(request)));
             assertThat(progress.lastKey()).isNull();

@@ -1,4 +1,4 @@
-package dev.tutti.cli.snapshot;
+package dev.tutti.server.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

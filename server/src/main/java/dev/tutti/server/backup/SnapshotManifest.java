@@ -1,9 +1,9 @@
-package dev.tutti.cli.snapshot;
+package dev.tutti.server.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.tutti.cli.support.CommandException;
 import dev.tutti.core.bytes.FormatVersion;
+import dev.tutti.replication.snapshot.SnapshotException;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Catalog;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Keyspace;
 import dev.tutti.replication.snapshot.SnapshotProtocol.KeyspaceRanges;
@@ -13,13 +13,16 @@ import dev.tutti.server.api.AdminException;
 import dev.tutti.server.api.AdminJson;
 import dev.tutti.server.runtime.DiskFileSystem;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 
@@ -31,7 +34,7 @@ import java.util.zip.CRC32C;
  * @param savesRoles whether all roles were requested, and not only those of keyspaceNames
  * @param parts have disjoint ranges
  */
-record SnapshotManifest(
+public record SnapshotManifest(
         int formatVersion,
         String id,
         String startTime,
@@ -39,7 +42,7 @@ record SnapshotManifest(
         boolean savesRoles,
         Source source,
         List<Part> parts) {
-    static final int FORMAT_VERSION = FormatVersion.SNAPSHOT.getCurrent();
+    public static final int FORMAT_VERSION = FormatVersion.SNAPSHOT.getCurrent();
 
     private static final String PARTIAL_PREFIX = "manifest";
     private static final String PARTIAL_SUFFIX = ".partial";
@@ -49,24 +52,43 @@ record SnapshotManifest(
 
     private record Header(int formatVersion) {}
 
-    static int readFormatVersion(Path file) throws IOException {
-        return readJson(file, Header.class).formatVersion();
+    /** Returns the manifest of a snapshot that has no parts yet. */
+    public static SnapshotManifest createEmpty(
+            Instant startTime, List<String> keyspaceNames, boolean savesRoles, Source source) {
+        return new SnapshotManifest(
+                FORMAT_VERSION,
+                UUID.randomUUID().toString(),
+                startTime.toString(),
+                keyspaceNames,
+                savesRoles,
+                source,
+                List.of());
     }
 
-    static SnapshotManifest read(Path file) throws IOException {
-        int version = readFormatVersion(file);
+    public static int readFormatVersion(Path file) throws IOException {
+        return parseJson(Files.readAllBytes(file), file.toString(), Header.class)
+                .formatVersion();
+    }
+
+    public static SnapshotManifest read(Path file) throws IOException {
+        return parse(Files.readAllBytes(file), file.toString());
+    }
+
+    /** @param name of the file or object, for errors */
+    static SnapshotManifest parse(byte[] content, String name) {
+        int version = parseJson(content, name, Header.class).formatVersion();
         if (version != FORMAT_VERSION) {
-            throw new CommandException(file + " has formatVersion=" + version + "; expected " + FORMAT_VERSION);
+            throw new SnapshotException(name + " has formatVersion=" + version + "; expected " + FORMAT_VERSION);
         }
-        return decode(file, SnapshotManifest.class);
+        return decode(content, name, SnapshotManifest.class);
     }
 
     /** Decodes a manifest of any version, supplying the properties that earlier releases did not write. */
-    static <T> T decode(Path file, Class<T> type) throws IOException {
-        ObjectNode root = readJson(file, ObjectNode.class);
+    public static <T> T decode(byte[] content, String name, Class<T> type) {
+        ObjectNode root = parseJson(content, name, ObjectNode.class);
         JsonNode checksum = root.remove(CHECKSUM_PROPERTY);
         if (checksum != null && checksum.asLong(-1) != computeChecksum(root)) {
-            throw new CommandException(file + " is damaged or was edited: its checksum does not match");
+            throw new SnapshotException(name + " is damaged or was edited: its checksum does not match");
         }
         root.putIfAbsent("keyspaceNames", root.arrayNode());
         root.putIfAbsent("savesRoles", root.booleanNode(true));
@@ -88,15 +110,16 @@ record SnapshotManifest(
                 .toList();
     }
 
-    static boolean hasChecksum(Path file) throws IOException {
-        return readJson(file, ObjectNode.class).has(CHECKSUM_PROPERTY);
+    public static boolean hasChecksum(Path file) throws IOException {
+        return parseJson(Files.readAllBytes(file), file.toString(), ObjectNode.class)
+                .has(CHECKSUM_PROPERTY);
     }
 
-    private static <T> T readJson(Path file, Class<T> type) throws IOException {
+    private static <T> T parseJson(byte[] content, String name, Class<T> type) {
         try {
-            return AdminJson.decode(Files.readAllBytes(file), type);
+            return AdminJson.decode(content, type);
         } catch (AdminException e) {
-            throw new CommandException(file + " is damaged: " + e.getMessage(), e);
+            throw new SnapshotException(name + " is damaged: " + e.getMessage(), e);
         }
     }
 
@@ -117,12 +140,16 @@ record SnapshotManifest(
                 parts);
     }
 
+    SnapshotManifest withId(String newId) {
+        return new SnapshotManifest(formatVersion, newId, startTime, keyspaceNames, savesRoles, source, parts);
+    }
+
     SnapshotManifest withParts(List<Part> newParts) {
         return new SnapshotManifest(formatVersion, id, startTime, keyspaceNames, savesRoles, source, newParts);
     }
 
     /** Returns the ranges that no part has, for each keyspace that has any. */
-    List<KeyspaceRanges> listMissingRanges() {
+    public List<KeyspaceRanges> listMissingRanges() {
         var missing = new ArrayList<KeyspaceRanges>();
         for (Keyspace keyspace : source.catalog().keyspaces()) {
             var ranges = new BitSet();
@@ -135,7 +162,7 @@ record SnapshotManifest(
         return missing;
     }
 
-    static BitSet getRanges(Part part, String keyspaceName) {
+    public static BitSet getRanges(Part part, String keyspaceName) {
         return part.ranges().stream()
                 .filter(ranges -> ranges.keyspace().equals(keyspaceName))
                 .map(ranges -> BitSet.valueOf(ranges.rangeBits()))
@@ -143,23 +170,27 @@ record SnapshotManifest(
                 .orElseGet(BitSet::new);
     }
 
-    long getSizeBytes() {
+    public long getSizeBytes() {
         return parts.stream().mapToLong(Part::sizeBytes).sum();
     }
 
-    void writeDurably(Path file) throws IOException {
+    byte[] encode() {
+        ObjectNode root = AdminJson.decode(AdminJson.encode(this), ObjectNode.class);
+        root.put(CHECKSUM_PROPERTY, computeChecksum(root));
+        return AdminJson.format(root).getBytes(StandardCharsets.UTF_8);
+    }
+
+    public void writeDurably(Path file) throws IOException {
         Path directory = file.resolveSibling("");
         // A temporary file is readable only by its owner, which suits the roles' password hashes.
         Path partialFile = Files.createTempFile(directory, PARTIAL_PREFIX, PARTIAL_SUFFIX);
-        ObjectNode root = AdminJson.decode(AdminJson.encode(this), ObjectNode.class);
-        root.put(CHECKSUM_PROPERTY, computeChecksum(root));
-        Files.writeString(partialFile, AdminJson.format(root), StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+        Files.write(partialFile, encode(), StandardOpenOption.WRITE, StandardOpenOption.SYNC);
         Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
         new DiskFileSystem().syncDirectory(directory);
     }
 
     /** Returns whether file is what a failed {@link #writeDurably} has left. */
-    static boolean isPartialFile(Path file) {
+    public static boolean isPartialFile(Path file) {
         return file.getFileName().toString().matches(PARTIAL_PREFIX + "\\d+" + Pattern.quote(PARTIAL_SUFFIX));
     }
 }

@@ -1,7 +1,7 @@
-package dev.tutti.cli.snapshot;
+package dev.tutti.server.backup;
 
-import dev.tutti.cli.support.CommandException;
 import dev.tutti.cluster.metadata.TypeMetadata.Field;
+import dev.tutti.replication.snapshot.SnapshotException;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Catalog;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Keyspace;
 import dev.tutti.replication.snapshot.SnapshotProtocol.UserType;
@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 final class LatestTypes {
     private LatestTypes() {}
 
-    /** @throws CommandException if a type of saved has been replaced by another of its name */
+    /** @throws SnapshotException if a type of saved has been replaced by another of its name */
     static Catalog apply(Catalog saved, Catalog latest) {
         List<Keyspace> keyspaces = saved.keyspaces().stream()
                 .map(keyspace -> latest.keyspaces().stream()
@@ -37,7 +37,7 @@ final class LatestTypes {
             if (latest == null) {
                 types.add(type);
             } else if (!listFieldTypes(latest, type.fields().size()).equals(listFieldTypes(type, Integer.MAX_VALUE))) {
-                throw new CommandException("type " + saved.name() + "." + type.name()
+                throw new SnapshotException("type " + saved.name() + "." + type.name()
                         + " was dropped and created again during the snapshot; take a new one in another directory");
             } else {
                 types.set(types.indexOf(latest), appendAddedFields(saved, type, latest));
@@ -53,7 +53,7 @@ final class LatestTypes {
                         latest.fields().stream().skip(saved.fields().size()))
                 .toList();
         if (fields.stream().map(Field::name).distinct().count() < fields.size()) {
-            throw new CommandException("type " + keyspace.name() + "." + saved.name()
+            throw new SnapshotException("type " + keyspace.name() + "." + saved.name()
                     + " reused the name of a field during the snapshot; take a new one in another directory");
         }
         return new UserType(saved.name(), fields);
