@@ -126,11 +126,13 @@ class DriverTest {
                     .until(() -> contactPoint.getState() == NodeState.DOWN);
             assertThatThrownBy(() -> session.execute(SELECT_TRACE, lostTraceId))
                     .isInstanceOfAny(UnavailableException.class, AllNodesFailedException.class);
-            session.execute("ALTER TABLE java.likes ADD artist text");
-            // The driver checks agreement over its control connection, which it reopens only after 1 to 1.15 s.
+            // The driver reopens its control connection after 1 to 1.15 s. A schema refresh before that blocks all later
+            // ones; see DriverKnownIssuesTest.
             TestCluster.awaitCondition("the control connection is open").until(session::checkSchemaAgreement);
-            ResultSet alteration = session.execute("ALTER TABLE java.likes ADD album text");
-            assertThat(alteration.getExecutionInfo().isSchemaInAgreement()).isTrue();
+            for (String column : List.of("artist", "album")) {
+                ResultSet alteration = session.execute("ALTER TABLE java.likes ADD " + column + " text");
+                assertThat(alteration.getExecutionInfo().isSchemaInAgreement()).isTrue();
+            }
             session.execute("UPDATE java.likes SET album = 'album' WHERE user_id = 1 AND track_id = 0");
             assertPagedTitles(session.execute(select.bind(1).setPageSize(10)));
 
