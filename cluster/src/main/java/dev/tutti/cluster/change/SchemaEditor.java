@@ -298,8 +298,6 @@ record SchemaEditor(MetadataBuilder builder) {
         var drops = new ArrayList<>(table.columnDrops());
         inheritance.columnDrops().stream()
                 .filter(drop -> table.findDrop(drop.name()).isEmpty())
-                .map(drop ->
-                        keepsDetails() ? drop : new ColumnDrop(drop.name(), drop.wallMicros(), drop.confirmedMicros()))
                 .forEach(drops::add);
         // A floor in the future, from clocks that were ahead, would refuse every write. The cluster clock is no
         // bound, since it lags after a stop of all nodes.

@@ -12,6 +12,7 @@ import dev.tutti.cluster.metadata.RestoreState;
 import dev.tutti.cluster.metadata.Role.Grant;
 import dev.tutti.cluster.metadata.Role.Permission;
 import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.cluster.metadata.TableMetadata.ColumnDrop;
 import dev.tutti.cluster.metadata.TypeMetadata.Field;
 import dev.tutti.core.data.Atoms;
 import dev.tutti.core.data.Mutation;
@@ -135,10 +136,10 @@ class RestoreTest {
         scenario.simulation.await(SnapshotDriver.startCompletion(saver, progress));
 
         assertThat(RestoreState.parseComment(marker).columnDrops())
-                .isEqualTo(scenario.cluster.getTable(name).columnDrops());
+                .isEqualTo(omitDefinitions(scenario.cluster.getTable(name).columnDrops()));
         assertThat(scenario.cluster.getTable(FIRST_RESTORED_TABLE).columnDrops())
                 .hasSize(1)
-                .isEqualTo(scenario.cluster.getTable(name).columnDrops());
+                .isEqualTo(omitDefinitions(scenario.cluster.getTable(name).columnDrops()));
     }
 
     @Test
@@ -164,12 +165,13 @@ class RestoreTest {
                 .singleElement()
                 .usingRecursiveComparison()
                 .comparingOnlyFields("columnDrops", "timestampFloorMicros")
+                .ignoringFields("columnDrops.column")
                 .isEqualTo(source);
         scenario.cluster.getNodes().forEach(scenario::restart);
         scenario.simulation.runUntil(() -> restored.get().options().comment().equals(RestoreState.ABANDONED_COMMENT));
         assertThat(restored.get().gracePolicy().timestampFloorMicros())
                 .isGreaterThanOrEqualTo(source.timestampFloorMicros());
-        assertThat(restored.get().columnDrops()).hasSize(1).isEqualTo(source.columnDrops());
+        assertThat(restored.get().columnDrops()).hasSize(1).isEqualTo(omitDefinitions(source.columnDrops()));
         assertThat(writeValue(target, createCell(0), source.timestampFloorMicros()))
                 .isInstanceOf(RequestFailure.Invalid.class);
     }
@@ -455,5 +457,12 @@ class RestoreTest {
         var mutation = new Mutation(
                 partition, RowCodec.encodeAtoms(List.of(Atom.ofValue(cell, timestamp, Atoms.NO_EXPIRY, 99))));
         return scenario.writeMutation(saver, mutation, ConsistencyLevel.QUORUM);
+    }
+
+    /** A restore keeps the name and the times of a drop, but not the column's kind and type. */
+    private static List<ColumnDrop> omitDefinitions(List<ColumnDrop> drops) {
+        return drops.stream()
+                .map(drop -> new ColumnDrop(drop.name(), drop.wallMicros(), drop.confirmedMicros()))
+                .toList();
     }
 }
