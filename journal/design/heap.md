@@ -25,12 +25,29 @@ p99 of each 5-second window in ms; reads were 0.2 to 2 ms lower.
 Both guesses were wrong. The earlier gains had been measured while [read repair](read-repair.md) wasted much of the
 loop; with that fixed, one ZGC shard is as fast as anything else.
 
-- **Huge pages** gave nothing. `madvise(MADV_COLLAPSE)` asks for them without a system setting, and took 3.5 s per GiB.
+- **Huge pages** gave nothing in these runs, but see [below](#huge-pages-measured-again). `madvise(MADV_COLLAPSE)` asks for them without a system setting, and took 3.5 s per GiB.
   Both one-shard runs with it also failed more requests at the kill, which I attribute, unconfirmed, to a slower exit
   of the killed process. Commits 67be503 and 221f7f0 have it, and 7852aeb removes it.
 - **Two shards on two cores** used 43 µs of CPU per operation instead of 27, in smaller batches, and left no core for the
   collector and the compiler. Their low-priority threads then hold up the loops. The default stays one shard per two cores.
 - **Compiling every branch** costs no measurable throughput, so it stays.
+
+## Huge pages, measured again
+
+The runs above could not resolve a tenth. So the three nodes of one cluster now get different variants and the same load, from a round-robin client at a fixed rate.
+Cells are the CPU time of a node's shard thread over 12 s, relative to the node without huge pages; 3 GiB heaps on a busy Xeon virtual machine.
+A faster node runs more and smaller iterations, so these figures understate a gain.
+
+| Variant | `zolt` | Seed 2010 | Seed 3005 |
+|---|---|---|---|
+| Huge pages for the compiled code | 0.98 | 0.97 | 0.98 |
+| And for the heap, by `MADV_COLLAPSE` | 0.94 | 0.92 | 0.94 |
+| The same on another node, in a second cluster | 0.92 | 0.92 | 0.92 |
+
+The guess about the kill was wrong too. Linux unmaps a killed process's memory before it closes its sockets, and until then peers and clients keep sending to it.
+A client's connection closed 106 and 129 ms after `kill -9` of the nodes with small pages, and after 18 ms with huge pages.
+
+So `HeapPageCollapser` asks for them again, at the start and whenever the heap has grown. That took 0.5 s per GiB here.
 
 ## A heap without a fixed size
 

@@ -13,8 +13,8 @@ ZGC commits it at once, and the first touch of memory costs seconds per GiB on t
 same command took 0.43 s. The cost only moves to the requests that grow the heap, so there are two modes: a small initial
 heap by default, and a fixed, pre-touched one with `TUTTI_HEAP_SIZE`.
 
-ZGC's heap is shared memory, so transparent huge pages depend on `shmem_enabled`, not on the usual `enabled`. The launcher
-asks for them only if that allows it. [Their gain](heap.md) was later found to be nil there.
+ZGC's heap is shared memory, so transparent huge pages depend on `shmem_enabled`, not on the usual `enabled`. The node
+therefore [asks for them itself](heap.md#huge-pages-measured-again).
 
 ## Starting `tutti status`
 

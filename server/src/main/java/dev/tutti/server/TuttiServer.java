@@ -33,6 +33,7 @@ import dev.tutti.server.runtime.DiskFileSystem;
 import dev.tutti.server.runtime.Linux;
 import dev.tutti.server.runtime.Sockets;
 import dev.tutti.server.runtime.ThreadPriorities;
+import dev.tutti.server.tuning.HeapPageCollapser;
 import dev.tutti.server.tuning.HeapTuner;
 import dev.tutti.server.warmup.ClassPreloader;
 import dev.tutti.server.warmup.WarmUp;
@@ -159,6 +160,9 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, StartupLis
 
     private void launch() throws IOException {
         Thread.ofPlatform().daemon().name("tutti-preloader").start(ClassPreloader::preloadModules);
+        if (HeapPageCollapser.isEnabled()) {
+            Thread.ofPlatform().daemon().name("tutti-huge-pages").start(this::collapseHeapPagesUntilStopped);
+        }
         try {
             usableDiskBytes = fileSystem.getUsableBytes(dataDirectory.getPath());
             new AdminServer(configuration.admin(), stack.getTls(), stack.getAuthenticator(), this)
@@ -170,6 +174,15 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, StartupLis
             stack.close();
             throw e;
         }
+    }
+
+    /** The thread keeps its priority, because a loop that touches a page waits until its copy has ended. */
+    private void collapseHeapPagesUntilStopped() {
+        stack.getAffinity().restrictWorker(Linux.CURRENT_THREAD);
+        var collapser = new HeapPageCollapser();
+        do {
+            collapser.collapseNewPages();
+        } while (stopSignal.sleep(RELOAD_INTERVAL));
     }
 
     /**

@@ -55,6 +55,7 @@ public final class Linux {
     private static final int SYNC_FILE_RANGE_WRITE_AND_WAIT = 7;
     private static final int RWF_NOWAIT = 8;
     private static final int CLOCK_MONOTONIC_RAW = 4;
+    private static final int MADV_COLLAPSE = 25;
 
     /** The number of cachestat, which is the same on all architectures. */
     private static final long SYS_CACHESTAT = 451;
@@ -88,6 +89,7 @@ public final class Linux {
 
         static final MethodHandle MMAP =
                 link("mmap", JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG);
+        static final MethodHandle MADVISE = link("madvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
         static final MethodHandle MUNMAP = link("munmap", JAVA_INT, JAVA_LONG, JAVA_LONG);
 
         static final MethodHandle FTRUNCATE = link("ftruncate", JAVA_INT, JAVA_INT, JAVA_LONG);
@@ -271,6 +273,15 @@ public final class Linux {
             throw new IOException("cannot map byteCount=" + byteCount + " of memory");
         }
         return MemorySegment.ofAddress(address).reinterpret(byteCount);
+    }
+
+    /** Has the kernel copy the range to huge pages. If it declines, the range stays as it is. */
+    public static void collapsePages(long address, long byteCount) {
+        try {
+            var _ = (int) Functions.MADVISE.invokeExact(address, byteCount, MADV_COLLAPSE);
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot call madvise", e);
+        }
     }
 
     /** Any later access to memory crashes the process. */
