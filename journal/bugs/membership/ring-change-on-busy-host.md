@@ -26,4 +26,4 @@ With all four, it had 3 timeouts on four processors beside two busy loops, and p
 new replicas, so it must wait for a joiner if two are new, or if one is new and another is down. Moving one replica of a range at a time would
 avoid the first case. It was not tried: every member plans the ring itself, so it needs a protocol version, and a doubling would take three passes.
 
-**Tests.** `FillStartTest`. `JoinKnownIssuesTest.acknowledgesQuorumWritesWhileTwoJoinersAreSlow` shows what remains.
+**Tests.** `FillStartTest`. `SlowJoinersTest` covers what remained, which learners have since fixed.

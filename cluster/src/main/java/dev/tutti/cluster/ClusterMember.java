@@ -2,6 +2,7 @@ package dev.tutti.cluster;
 
 import dev.tutti.cluster.absence.ExclusionProposer;
 import dev.tutti.cluster.absence.InclusionProposer;
+import dev.tutti.cluster.absence.MovePhaseProposer;
 import dev.tutti.cluster.admission.Activator;
 import dev.tutti.cluster.admission.AdmissionService;
 import dev.tutti.cluster.admission.DepartureCompleter;
@@ -262,6 +263,7 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
         new Activator(context, proposer).start();
         new DepartureCompleter(context, proposer).start();
         new ExclusionProposer(context, proposer, removals).start();
+        new MovePhaseProposer(context, proposer).start();
         new InclusionProposer(context, reports, removals).start();
         schemaChanges.start(!isNewDisk || localNode.isReplacement());
         context.log().addListener(this::handleMetadata);

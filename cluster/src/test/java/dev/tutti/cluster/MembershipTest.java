@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tutti.cluster.TestCluster.Node;
 import dev.tutti.cluster.change.ChangeFailedException.Reason;
 import dev.tutti.cluster.change.RingChange;
+import dev.tutti.cluster.metadata.MovePhase;
 import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.testkit.simulation.SimulatedDisk;
@@ -247,9 +248,10 @@ class MembershipTest {
         cluster.get(4).machine.losePower();
         assertThat(leaver.getMetadata().requireNode(leaver.getId()).state()).isEqualTo(NodeState.LEAVING);
 
-        cluster.get(0)
-                .propose(reportAllBootstraps(
-                        cluster.get(0).getMetadata(), cluster.get(0).getId()));
+        Node successor = cluster.get(0);
+        for (MovePhase _ : MovePhase.values()) {
+            successor.propose(reportAllBootstraps(successor.getMetadata(), successor.getId()));
+        }
 
         assertThat(cluster.waitForFailure(leaver.getService().getTermination())).isNull();
     }

@@ -11,6 +11,7 @@ import dev.tutti.cluster.metadata.ClusterIdentity;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.ColumnKind;
 import dev.tutti.cluster.metadata.NodeInfo;
+import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.cluster.metadata.Replication;
 import dev.tutti.cluster.metadata.TableOptions;
 import java.util.ArrayList;
@@ -71,6 +72,14 @@ public final class TestMetadata {
     }
 
     public static ClusterMetadata completeMoves(ClusterMetadata metadata) {
+        return applyAllReports(promoteLearners(metadata));
+    }
+
+    public static ClusterMetadata promoteLearners(ClusterMetadata metadata) {
+        return metadata.countRanges(ReplicaSet::hasLearners) == 0 ? metadata : applyAllReports(metadata);
+    }
+
+    private static ClusterMetadata applyAllReports(ClusterMetadata metadata) {
         return apply(
                 metadata,
                 metadata.getNodes().stream()

@@ -28,6 +28,8 @@ final class RecoveryCheck {
     /** How far the HLC time of a write may be ahead of the true time, in multiples of maxClockOffset. */
     private static final int MAX_HLC_TIME_ERROR_FACTOR = 2;
 
+    private static final int CHECKED_KEY_COUNT = 8;
+
     private final SimulatedCluster cluster;
     private final RandomWorkload workload;
 
@@ -83,17 +85,32 @@ final class RecoveryCheck {
     /** Requires each node to coordinate a write at ALL. */
     void requireWritesThroughEveryNode() {
         for (SimulatedNode node : cluster.getNodes()) {
-            retryUntilSuccessful("a write at ALL fails", _ -> node.isServing() ? deleteCell(node) : skip(node));
+            retryUntilSuccessful(
+                    "a write at ALL fails",
+                    _ -> node.isServing() ? deleteCell(node, 0, ConsistencyLevel.ALL) : skip(node));
         }
     }
 
-    private CompletableFuture<Boolean> deleteCell(SimulatedNode node) {
+    /** Requires that the first write and the first read of several partitions succeed at QUORUM. */
+    void requireQuorumRequests(SimulatedNode node) {
+        int tableId = cluster.getTable(SimulatedCluster.TABLES.getFirst()).id();
+        for (int keyIndex = 0; keyIndex < CHECKED_KEY_COUNT; keyIndex++) {
+            PartitionKey key = RandomWorkload.createKey(tableId, keyIndex);
+            if (!cluster.getSimulation().await(deleteCell(node, keyIndex, ConsistencyLevel.QUORUM))
+                    || cluster.getSimulation().await(workload.connect(node).read(key, ConsistencyLevel.QUORUM))
+                            == null) {
+                throw new AssertionError("a request failed beside a dead joiner: " + key + " at " + node);
+            }
+        }
+    }
+
+    private CompletableFuture<Boolean> deleteCell(SimulatedNode node, int keyIndex, ConsistencyLevel consistency) {
         TableMetadata table = cluster.getTable(SimulatedCluster.TABLES.getFirst());
         var cell = new Cell(Cell.ROW_COUNT - 1, Cell.FIRST_COLUMN, Cell.NO_PATH);
         return workload.connect(node)
                 .write(
-                        RandomWorkload.createKey(table.id(), 0),
-                        ConsistencyLevel.ALL,
+                        RandomWorkload.createKey(table.id(), keyIndex),
+                        consistency,
                         timestamp -> List.of(Atom.ofCellTombstone(cell, timestamp)))
                 .thenApply(outcome -> outcome == Outcome.ACKNOWLEDGED);
     }

@@ -28,6 +28,7 @@ public final class SeededRun {
     private static final Duration INSPECTION_INTERVAL = Duration.ofMillis(500);
     private static final int RUNS_PER_LONG_STALL = 16;
     private static final int RUNS_PER_OUTAGE_CHECK = 3;
+    private static final int RUNS_PER_JOIN_CHECK = 4;
     private static final int RUNS_PER_LARGE_RESPONSE_WORKLOAD = 4;
 
     /**
@@ -158,6 +159,11 @@ public final class SeededRun {
             workload.start();
             faults.checkOutageAvailability();
             workload.stop();
+            recovery.requireConvergence();
+        }
+        if (random.nextInt(RUNS_PER_JOIN_CHECK) == 0) {
+            recovery.requireConvergence();
+            faults.checkJoinAvailability(recovery::requireQuorumRequests);
             recovery.requireConvergence();
         }
         recovery.requirePurge();

@@ -2,7 +2,6 @@ package dev.tutti.cluster.change;
 
 import static dev.tutti.cluster.change.ChangeFailedException.Reason.ALREADY_EXISTS;
 import static dev.tutti.cluster.change.ChangeFailedException.Reason.INVALID;
-import static dev.tutti.cluster.change.ChangeFailedException.Reason.NOT_FOUND;
 import static dev.tutti.cluster.change.ChangeFailedException.Reason.UNAVAILABLE;
 import static dev.tutti.cluster.change.ChangeFailedException.Reason.UNSAFE;
 import static dev.tutti.cluster.change.MetadataBuilder.require;
@@ -36,12 +35,13 @@ record MembershipEditor(MetadataBuilder builder) {
             case RingChange.Activate(var nodeIds) -> nodeIds.forEach(this::activateNode);
             case RingChange.Replace(var replacedDiskId, var candidate) -> replaceNode(replacedDiskId, candidate);
             case RingChange.Relocate(var candidates) -> relocateNodes(candidates);
-            case RingChange.SetRack(var nodeId, var rack) -> setRack(requireNode(nodeId), rack);
-            case RingChange.Decommission(var nodeId) -> decommissionNode(requireNode(nodeId));
+            case RingChange.SetRack(var nodeId, var rack) -> setRack(builder.requireNode(nodeId), rack);
+            case RingChange.Decommission(var nodeId) -> decommissionNode(builder.requireNode(nodeId));
             case RingChange.RemoveNode(var nodeId, var acceptsDataLoss) ->
-                removeNode(requireNode(nodeId), acceptsDataLoss);
-            case RingChange.CancelMove(var nodeId) -> cancelMove(requireNode(nodeId));
+                removeNode(builder.requireNode(nodeId), acceptsDataLoss);
+            case RingChange.CancelMove(var nodeId) -> cancelMove(builder.requireNode(nodeId));
             case RingChange.ReportBootstrapped(var nodeId, var ranges) -> recordBootstraps(nodeId, ranges);
+            case RingChange.DemoteNodes(var nodeIds) -> new MovePhaseEditor(builder).demoteNodes(nodeIds);
             case RingChange.ExcludeNodes(var nodeIds, var unreadyNodeIds) -> excludeNodes(nodeIds, unreadyNodeIds);
             case RingChange.IncludeNode(var nodeId, var keyspaces) ->
                 keyspaces.forEach(ranges -> includeNode(nodeId, ranges));
@@ -79,7 +79,7 @@ record MembershipEditor(MetadataBuilder builder) {
         return replicas.isCurrent(node.id())
                 && Arrays.stream(replicas.current())
                         .filter(peerId -> peerId != node.id())
-                        .mapToObj(this::requireNode)
+                        .mapToObj(builder::requireNode)
                         .allMatch(peer ->
                                 peer.state() == NodeState.REMOVING || builder.history.mayBeRebuilding(peer, replicas));
     }
@@ -268,7 +268,7 @@ record MembershipEditor(MetadataBuilder builder) {
         for (ReplicaSet replicas : keyspace.replicaSets().streamValues().toList()) {
             if (replicas.isCurrent(removed.id())) {
                 long liveCount = Arrays.stream(replicas.current())
-                        .mapToObj(this::requireNode)
+                        .mapToObj(builder::requireNode)
                         .filter(node -> node.state() != NodeState.REMOVING && !builder.isDown(node))
                         .count();
                 int requiredCount = acceptsDataLoss ? 1 : replicas.getIntersectionCount();
@@ -288,7 +288,7 @@ record MembershipEditor(MetadataBuilder builder) {
                 builder.isEnabled(ClusterFeature.REPLICA_EXCLUSION),
                 INVALID,
                 "a member runs an earlier release; finish the upgrade first");
-        IntPredicate isDown = nodeId -> builder.isDown(requireNode(nodeId));
+        IntPredicate isDown = nodeId -> builder.isDown(builder.requireNode(nodeId));
         builder.keyspaces.replaceAll((_, keyspace) -> keyspace.withReplicaSets(keyspace.replicaSets()
                 .map(replicas -> replicas.withExcluded(
                         isDown.and(nodeIds::contains),
@@ -308,13 +308,10 @@ record MembershipEditor(MetadataBuilder builder) {
     }
 
     private void recordBootstraps(int nodeId, List<BootstrappedRange> ranges) {
-        // The ranges of one move get one version in whichever epochs they complete, so that their runs merge again.
         builder.keyspaces.replaceAll((_, keyspace) -> keyspace.withReplicaSets(keyspace.replicaSets()
                 .combine(
                         markBootstrappedRanges(keyspace, ranges),
-                        (replicas, isBootstrapped) -> isBootstrapped
-                                ? replicas.withBootstrapped(nodeId, replicas.version() + 1)
-                                : replicas)));
+                        (replicas, isBootstrapped) -> isBootstrapped ? replicas.withBootstrapped(nodeId) : replicas)));
     }
 
     /** A report for another version of a range's replica set does not count. */
@@ -353,14 +350,6 @@ record MembershipEditor(MetadataBuilder builder) {
 
     private Optional<NodeInfo> findNode(Predicate<NodeInfo> predicate) {
         return builder.nodes.values().stream().filter(predicate).findFirst();
-    }
-
-    private NodeInfo requireNode(int nodeId) {
-        NodeInfo node = builder.nodes.get(nodeId);
-        if (node == null) {
-            throw new ChangeFailedException(NOT_FOUND, "nodeId=" + nodeId + " is not a member");
-        }
-        return node;
     }
 
     private static String describe(NodeInfo node) {

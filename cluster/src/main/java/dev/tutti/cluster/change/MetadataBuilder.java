@@ -86,6 +86,16 @@ final class MetadataBuilder {
         schemaEpoch = base.schema().modificationEpoch();
     }
 
+    /** @throws ChangeFailedException if the node is not a member; those named in a replica set always are */
+    NodeInfo requireNode(int nodeId) {
+        NodeInfo node = nodes.get(nodeId);
+        if (node == null) {
+            throw new ChangeFailedException(
+                    ChangeFailedException.Reason.NOT_FOUND, "nodeId=" + nodeId + " is not a member");
+        }
+        return node;
+    }
+
     /** A disk admitted in this epoch is alive, whatever the proposer saw of its predecessor. */
     boolean isDown(NodeInfo node) {
         return node.incarnationEpoch() < epoch && Collections.binarySearch(downNodeIds, node.id()) >= 0;

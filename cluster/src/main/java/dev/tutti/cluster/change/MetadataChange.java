@@ -46,6 +46,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
     @JsonSubTypes.Type(RingChange.RecordDataLoss.class),
     @JsonSubTypes.Type(RingChange.ClearDataLosses.class),
     @JsonSubTypes.Type(RingChange.CancelMove.class),
+    @JsonSubTypes.Type(RingChange.DemoteNodes.class),
     @JsonSubTypes.Type(RingChange.ExcludeNodes.class),
     @JsonSubTypes.Type(RingChange.IncludeNode.class),
     @JsonSubTypes.Type(RingChange.ReportBootstrapped.class),

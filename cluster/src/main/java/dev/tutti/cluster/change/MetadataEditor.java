@@ -83,6 +83,14 @@ public final class MetadataEditor {
                         .anyMatch(pending -> pending.epoch() > base.getEpoch());
     }
 
+    /** Returns whether any epoch after base would promote or demote a learner. downNodeIds is ascending. */
+    public static boolean changesMovePhase(ClusterMetadata base, List<Integer> downNodeIds) {
+        return base.countRanges(replicas -> replicas.movePhase() != null) > 0
+                && new MovePhaseEditor(
+                                new MetadataBuilder(base.getCheckpoint(), base.getEpoch() + 1, 0, 0, downNodeIds))
+                        .needsPhaseChange();
+    }
+
     /** Returns the next epoch after one change, with every node alive. */
     public static ClusterMetadata apply(ClusterMetadata base, MetadataChange change, long wallMicros) {
         return apply(base, new LogEntry(0, base.getEpoch() + 1, wallMicros, List.of(), List.of(change)));

@@ -71,6 +71,9 @@ public sealed interface RingChange extends MetadataChange {
     @JsonTypeName("ReportFilled")
     record ReportBootstrapped(int nodeId, List<BootstrappedRange> ranges) implements RingChange {}
 
+    /** Makes the nodes learners again in the ranges in which they are promoted. It is rejected if there is none. */
+    record DemoteNodes(List<Integer> nodeIds) implements RingChange {}
+
     /**
      * Excludes those of the nodes that are down from the majorities of their ranges. It skips the ranges in which they are
      * no minority, and those with another member that is down or among unreadyNodeIds.
@@ -83,7 +86,7 @@ public sealed interface RingChange extends MetadataChange {
     /** Ends the exclusion of a node from the ranges. That is always safe, since the node itself decides when it answers. */
     record IncludeNode(int nodeId, List<IncludedRanges> keyspaces) implements RingChange {}
 
-    /** Does nothing but start an epoch, each of which replaces the acceptors that are down. */
+    /** Does nothing but start an epoch, each of which replaces the acceptors that are down, and derives the moves' phases. */
     record RefreshAcceptors() implements RingChange {}
 
     /** Reports that a replacement has rebuilt all ranges that it took over. */

@@ -7,6 +7,7 @@ import dev.tutti.cluster.metadata.RangeTable;
 import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.cluster.placement.AcceptorSelector;
 import dev.tutti.cluster.placement.RingPlanner;
+import dev.tutti.cluster.version.ClusterFeature;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -32,6 +33,7 @@ record RingReconciler(MetadataBuilder builder) {
             builder.targetRing = plannedRing;
         }
         builder.keyspaces.replaceAll((_, keyspace) -> retargetKeyspace(keyspace));
+        new MovePhaseEditor(builder).updatePhases();
         settleRing();
         completeNodeStates();
         builder.acceptorIds =
@@ -84,9 +86,28 @@ record RingReconciler(MetadataBuilder builder) {
             if (Arrays.equals(replicas.target(), target)) {
                 return replicas;
             }
-            boolean isNewKeyspace = keyspace.creationEpoch() == builder.epoch;
-            return replicas.advance(isNewKeyspace ? target : replicas.current(), target, builder.epoch);
+            if (keyspace.creationEpoch() == builder.epoch) {
+                return replicas.advance(target, target, builder.epoch);
+            }
+            return replicas.withTarget(target, builder.epoch, mayHaveLearners(keyspace, replicas, target));
         }));
+    }
+
+    /**
+     * While a range has learners, its quorums are those of its current replicas. They must not shrink in a cluster that has,
+     * or had, fewer nodes than the factor. Nor may one copy be a quorum once the factor is above 1.
+     */
+    private boolean mayHaveLearners(KeyspaceMetadata keyspace, ReplicaSet replicas, int[] target) {
+        int factor = keyspace.replication().factor();
+        int currentCount = replicas.current().length;
+        boolean hadEnoughReplicas = replicas.movePhase() != null
+                || builder.base.schema().keyspaces().stream()
+                        .anyMatch(previous -> previous.id() == keyspace.id()
+                                && previous.replication().factor() <= currentCount);
+        return builder.isEnabled(ClusterFeature.LEARNERS)
+                && hadEnoughReplicas
+                && target.length >= factor
+                && (currentCount > 1 || factor == 1);
     }
 
     /** A list that is only reordered waits for the last move, so that a cancellation restores the tokens. */

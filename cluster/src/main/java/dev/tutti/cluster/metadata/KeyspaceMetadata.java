@@ -2,7 +2,6 @@ package dev.tutti.cluster.metadata;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * A keyspace and the replicas of its ranges.
@@ -17,7 +16,7 @@ public record KeyspaceMetadata(
     public List<List<Integer>> listReplicaGroups() {
         return replicaSets
                 .streamValues()
-                .flatMap(replicas -> Stream.of(replicas.current(), replicas.target()))
+                .flatMap(ReplicaSet::streamGroups)
                 .map(nodeIds -> Arrays.stream(nodeIds).boxed().toList())
                 .distinct()
                 .toList();

@@ -26,20 +26,30 @@ public final class QuorumPolicy {
     }
 
     /**
-     * Returns the policy of requests, which need their count both before and after a move.
+     * Returns the policy of requests, which need their count both before and after a joint move. Learners never count.
      *
      * @param requiredCount maps a replica count to the number of those replicas that must answer
      */
     public static QuorumPolicy forRequests(ReplicaSet replicas, int factor, IntUnaryOperator requiredCount) {
+        if (replicas.hasLearners()) {
+            return forCurrentReplicas(replicas, requiredCount);
+        }
         // As in Cassandra, a cluster with fewer nodes than the replication factor does not get smaller quorums.
         var target = createGroup(
                 replicas, replicas::isTarget, requiredCount.applyAsInt(Math.max(factor, replicas.target().length)));
-        if (!replicas.isMoving()) {
-            return new QuorumPolicy(target);
-        }
-        // The current replicas may be fewer than the factor, since the move may be what raises their count.
-        var current = createGroup(replicas, replicas::isCurrent, requiredCount.applyAsInt(replicas.current().length));
-        return new QuorumPolicy(current, target);
+        return replicas.isJoint()
+                ? new QuorumPolicy(createCurrentGroup(replicas, requiredCount), target)
+                : new QuorumPolicy(target);
+    }
+
+    /** Returns the policy of requests while the incoming replicas are learners. */
+    public static QuorumPolicy forCurrentReplicas(ReplicaSet replicas, IntUnaryOperator requiredCount) {
+        return new QuorumPolicy(createCurrentGroup(replicas, requiredCount));
+    }
+
+    /** The current replicas may be fewer than the factor, since the move may be what raises their count. */
+    private static Group createCurrentGroup(ReplicaSet replicas, IntUnaryOperator requiredCount) {
+        return createGroup(replicas, replicas::isCurrent, requiredCount.applyAsInt(replicas.current().length));
     }
 
     /** An excluded replica counts only if one replica suffices, or if all are required. */

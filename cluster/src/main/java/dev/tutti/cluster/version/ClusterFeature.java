@@ -18,6 +18,9 @@ public enum ClusterFeature {
      */
     REPLICA_EXCLUSION(5),
 
+    /** A replica that is new in a move begins as a learner; see {@link dev.tutti.cluster.metadata.MovePhase}. */
+    LEARNERS(5),
+
     /** TRUNCATE, DROP, GRANT and ALTER are ordered by the client's timestamp. */
     STATEMENT_ORDERING(5),
 

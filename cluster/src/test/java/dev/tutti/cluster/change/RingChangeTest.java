@@ -8,6 +8,7 @@ import static dev.tutti.cluster.TestMetadata.createCluster;
 import static dev.tutti.cluster.TestMetadata.createKeyspace;
 import static dev.tutti.cluster.TestMetadata.createReplication;
 import static dev.tutti.cluster.TestMetadata.join;
+import static dev.tutti.cluster.TestMetadata.promoteLearners;
 import static dev.tutti.cluster.TestMetadata.reportAllBootstraps;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,6 +20,7 @@ import dev.tutti.cluster.metadata.MetadataCheckpoint;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.cluster.metadata.ReplicaSet;
+import dev.tutti.cluster.version.ProtocolVersions;
 import dev.tutti.core.bytes.Cbor;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -77,7 +79,7 @@ class RingChangeTest {
     }
 
     @Test
-    void cutsOverRangeByRangeAsJoinerReports() {
+    void cutsOverAllRangesOfJoinerWithItsLastReport() {
         BootstrapTask task = TestMetadata.listBootstrapTasks(joining, JOINER_ID).getFirst();
         assertThat(task.sources())
                 .isEqualTo(stable.getReplicaSet(1, task.range()).current());
@@ -85,17 +87,82 @@ class RingChangeTest {
         assertThat(task.requiredSourceCount()).isEqualTo(2);
         assertThat(joining.computeAdvertisedTokens().get(JOINER_ID)).isEmpty();
 
-        ClusterMetadata partial = apply(
-                joining,
-                new RingChange.ReportBootstrapped(
-                        JOINER_ID, List.of(new RingChange.BootstrappedRange(1, task.range(), task.version()))));
+        ClusterMetadata learning = reportFirstRange(joining, JOINER_ID);
+        ClusterMetadata partial = reportFirstRange(promoteLearners(learning), JOINER_ID);
+        ClusterMetadata joined = completeMoves(partial);
 
-        ReplicaSet replicas = partial.getReplicaSet(1, task.range());
+        assertThat(learning.countRanges(ReplicaSet::isJoint)).isZero();
+        assertThat(partial.countRanges(ReplicaSet::isJoint)).isEqualTo(joining.countRanges(ReplicaSet::isMoving));
+        ReplicaSet replicas = joined.getReplicaSet(1, task.range());
         assertThat(replicas.current()).isEqualTo(replicas.target()).contains(JOINER_ID);
-        assertThat(replicas.version()).isEqualTo(partial.getEpoch());
+        assertThat(replicas.version()).isEqualTo(task.version() + 2);
         assertThat(replicas.getAdmissionEpoch(JOINER_ID)).isEqualTo(joining.getEpoch());
         assertThat(partial.requireNode(JOINER_ID).state()).isEqualTo(NodeState.JOINING);
-        assertThat(completeMoves(partial).requireNode(JOINER_ID).state()).isEqualTo(NodeState.NORMAL);
+        assertThat(joined.requireNode(JOINER_ID).state()).isEqualTo(NodeState.NORMAL);
+    }
+
+    @Test
+    void demotesJoinerThatIsDownAndIgnoresItsEarlierReport() {
+        ClusterMetadata promoted = promoteLearners(joining);
+
+        ClusterMetadata demoted = applyWithDownNodes(promoted, List.of(JOINER_ID));
+        ClusterMetadata reported = apply(demoted, reportAllBootstraps(promoted, JOINER_ID));
+
+        assertThat(reported.countRanges(ReplicaSet::hasLearners)).isEqualTo(joining.countRanges(ReplicaSet::isMoving));
+        assertThatThrownBy(() -> apply(reported, new RingChange.DemoteNodes(List.of(JOINER_ID))))
+                .hasMessageContaining("is promoted");
+    }
+
+    @Test
+    void promotesLearnerOnlyOnceItIsUp() {
+        ClusterMetadata reported =
+                applyWithDownNodes(joining, List.of(JOINER_ID), reportAllBootstraps(joining, JOINER_ID));
+
+        assertThat(reported.countRanges(ReplicaSet::isJoint)).isZero();
+        assertThat(MetadataEditor.changesMovePhase(reported, List.of(JOINER_ID)))
+                .isFalse();
+        assertThat(MetadataEditor.changesMovePhase(reported, List.of())).isTrue();
+    }
+
+    @Test
+    void keepsQuorumOfFactorWhileClusterHasFewerNodes() {
+        ClusterMetadata small = apply(createCluster(16, 1), createKeyspace("music", 3));
+
+        assertThat(join(small, createCandidate(2, 1)).countRanges(ReplicaSet::isJoint))
+                .isEqualTo(16);
+        assertThat(apply(stable, new SchemaChange.AlterKeyspace("music", createReplication(7)))
+                        .countRanges(ReplicaSet::isJoint))
+                .isEqualTo(16);
+    }
+
+    @Test
+    void storesQuorumWritesTwiceOnceFactorIsRaisedFromOne() {
+        ClusterMetadata learning =
+                join(apply(createCluster(16, 1, 1, 1), createKeyspace("music", 1)), createCandidate(4, 0));
+        assertThat(learning.countRanges(ReplicaSet::hasLearners)).isPositive();
+
+        ClusterMetadata raised = apply(learning, new SchemaChange.AlterKeyspace("music", createReplication(3)));
+
+        assertThat(raised.countRanges(ReplicaSet::isJoint)).isEqualTo(16);
+    }
+
+    @Test
+    void hasNoLearnersWhileMemberRunsEarlierRelease() {
+        int version = ProtocolVersions.SUPPORTED.newest() - 1;
+        ClusterMetadata old =
+                MetadataEditor.found(stable.getIdentity(), new RingChange.Candidate("node1", "rack0", 8, 1, version));
+
+        ClusterMetadata moving = join(apply(old, createKeyspace("music", 1)), createCandidate(2, 0));
+
+        assertThat(moving.countRanges(ReplicaSet::isJoint)).isPositive();
+        assertThat(moving.countRanges(replicas -> replicas.movePhase() != null)).isZero();
+    }
+
+    private static ClusterMetadata reportFirstRange(ClusterMetadata metadata, int nodeId) {
+        return apply(
+                metadata,
+                new RingChange.ReportBootstrapped(
+                        nodeId, reportAllBootstraps(metadata, nodeId).ranges().subList(0, 1)));
     }
 
     @Test
@@ -125,12 +192,13 @@ class RingChangeTest {
     @Test
     void mergesRangesThatCompletedTheirMoveInDifferentEpochs() {
         ClusterMetadata moving =
-                join(apply(createCluster(256, 2, 2, 2), createKeyspace("music", 3)), createCandidate(JOINER_ID, 0));
+                apply(apply(createCluster(256, 2, 2, 2), createKeyspace("music", 3)), new RingChange.Decommission(1));
+        int successorId = 4;
         ClusterMetadata metadata = moving;
 
-        for (RingChange.BootstrappedRange bootstrap :
-                reportAllBootstraps(moving, JOINER_ID).ranges()) {
-            metadata = apply(metadata, new RingChange.ReportBootstrapped(JOINER_ID, List.of(bootstrap)));
+        while (metadata.countRanges(ReplicaSet::isMoving) > 0) {
+            var bootstrap = reportAllBootstraps(metadata, successorId).ranges().getFirst();
+            metadata = reportFirstRange(metadata, successorId);
             assertThat(metadata.getReplicaSet(bootstrap.keyspaceId(), bootstrap.range())
                             .version())
                     .isGreaterThan(bootstrap.version())
@@ -159,9 +227,8 @@ class RingChangeTest {
 
     @Test
     void repeatedCancellationHasNoEffectAfterReplacement() {
-        BootstrapTask task = TestMetadata.listBootstrapTasks(joining, JOINER_ID).getFirst();
-        var bootstrap = new RingChange.BootstrappedRange(task.keyspaceId(), task.range(), task.version());
-        ClusterMetadata moved = apply(joining, new RingChange.ReportBootstrapped(JOINER_ID, List.of(bootstrap)));
+        // A joiner is a current replica of a keyspace that is created during its join.
+        ClusterMetadata moved = apply(joining, createKeyspace("other", 3));
         ClusterMetadata cancelled = apply(moved, new RingChange.CancelMove(JOINER_ID));
         NodeInfo joiner = cancelled.requireNode(JOINER_ID);
         var candidate = new RingChange.Candidate(joiner.address(), joiner.rack(), 8, 100);
@@ -181,10 +248,7 @@ class RingChangeTest {
                         !TestMetadata.listBootstrapTasks(leaving, nodeId).isEmpty())
                 .findFirst()
                 .orElseThrow();
-        BootstrapTask task =
-                TestMetadata.listBootstrapTasks(leaving, successorId).getFirst();
-        var bootstrap = new RingChange.BootstrappedRange(task.keyspaceId(), task.range(), task.version());
-        ClusterMetadata moved = apply(leaving, new RingChange.ReportBootstrapped(successorId, List.of(bootstrap)));
+        ClusterMetadata moved = reportFirstRange(reportFirstRange(leaving, successorId), successorId);
         ClusterMetadata cancelled = apply(moved, new RingChange.CancelMove(1));
 
         ClusterMetadata repeated = apply(cancelled, new RingChange.CancelMove(1));
@@ -237,7 +301,8 @@ class RingChangeTest {
 
     @Test
     void cutsOverOnlyAfterEveryPendingReplicaReports() {
-        ClusterMetadata growing = apply(stable, new SchemaChange.AlterKeyspace("music", createReplication(5)));
+        ClusterMetadata growing =
+                promoteLearners(apply(stable, new SchemaChange.AlterKeyspace("music", createReplication(5))));
         int[] pendingIds = growing.getReplicaSet(1, 0).pendingBootstrap();
 
         ClusterMetadata partial = apply(growing, reportAllBootstraps(growing, pendingIds[0]));

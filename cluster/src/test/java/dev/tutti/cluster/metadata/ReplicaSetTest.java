@@ -47,11 +47,11 @@ class ReplicaSetTest {
 
         assertThat(replicas.withReplaced(2, 8).exclusionEpoch()).isEqualTo(7);
         assertThat(replicas.advance(THREE, new int[] {1, 2, 4}, 8)
-                        .withBootstrapped(4, 9)
+                        .withBootstrapped(4)
                         .excluded())
                 .containsExactly(1);
         assertThat(replicas.advance(THREE, new int[] {2, 3, 4}, 8)
-                        .withBootstrapped(4, 9)
+                        .withBootstrapped(4)
                         .hasExclusion())
                 .isFalse();
         assertThat(replicas.advance(THREE, TWO, 8).hasExclusion()).isFalse();

@@ -2,7 +2,6 @@ package dev.tutti.replication.convergence;
 
 import dev.tutti.cluster.ClusterService;
 import dev.tutti.cluster.metadata.ClusterMetadata;
-import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.runtime.BackgroundScheduler;
@@ -14,16 +13,15 @@ import dev.tutti.replication.convergence.pull.PartitionRepairer;
 import dev.tutti.replication.convergence.pull.Pull;
 import dev.tutti.replication.convergence.pull.PullResponder;
 import dev.tutti.replication.convergence.pull.PullScheduler;
-import dev.tutti.replication.convergence.pull.TransferProgress;
 import dev.tutti.replication.convergence.purge.PurgeRules;
 import dev.tutti.replication.convergence.recovery.CoverageTracker;
 import dev.tutti.replication.convergence.recovery.Discarder;
-import dev.tutti.replication.convergence.recovery.DiskMarkerChecks.UncheckedNode;
 import dev.tutti.replication.convergence.recovery.NodeDisk;
 import dev.tutti.replication.convergence.recovery.RackObservers;
 import dev.tutti.replication.convergence.recovery.ReadinessTracker;
 import dev.tutti.replication.convergence.recovery.ReplicaEligibility;
 import dev.tutti.replication.convergence.recovery.RollbackDetector;
+import dev.tutti.replication.convergence.recovery.UncheckedNodePublisher;
 import dev.tutti.replication.convergence.round.ClosedTimestampPublisher;
 import dev.tutti.replication.convergence.round.ResponderContext;
 import dev.tutti.replication.convergence.round.RoundResponder;
@@ -35,9 +33,6 @@ import dev.tutti.replication.convergence.state.PairWatermarkStore;
 import dev.tutti.replication.convergence.state.PeerShard;
 import dev.tutti.replication.convergence.state.RangeReplica;
 import dev.tutti.replication.convergence.state.ReplicaLink;
-import dev.tutti.replication.convergence.state.ReplicaState;
-import dev.tutti.replication.convergence.state.ReplicaState.Phase;
-import dev.tutti.replication.convergence.state.ReplicaState.Step;
 import dev.tutti.replication.convergence.state.ReplicaTable;
 import dev.tutti.replication.convergence.state.StateStore;
 import dev.tutti.replication.transfer.TransferContext;
@@ -51,7 +46,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * One shard's anti-entropy. Each tick closes a timestamp, persists and starts the rounds that are due; each finished
@@ -70,11 +64,13 @@ public final class Convergence {
     private final ReplicaEligibility eligibility;
     private final NodeDisk disk;
     private final RackObservers rackObservers;
+    private final UncheckedNodePublisher uncheckedNodes;
     private final PurgeRules purgeRules;
     private final ClosedTimestampPublisher closedTimestampPublisher;
 
     private final RoundRunner rounds;
     private final PullScheduler pulls;
+    private final TransferProgressUpdater transferProgress;
     private final ReplicaUpdater updater;
     private final PartitionRepairer partitionRepairer;
     private final Discarder discarder;
@@ -115,6 +111,7 @@ public final class Convergence {
         purgeRules = new PurgeRules(context, table);
         closedTimestampPublisher = new ClosedTimestampPublisher(context, table, store, purgeRules);
         rackObservers = new RackObservers(context, table, store, closedTimestampPublisher, rollbacks);
+        uncheckedNodes = new UncheckedNodePublisher(context, table, rackObservers, disk.getMarkerChecks());
         waiters = new ProgressWaiters(context, table);
         rounds = new RoundRunner(
                 context,
@@ -126,6 +123,7 @@ public final class Convergence {
                 this::requestProgress);
         var pullFactory = new Pull.Factory(context, table, store);
         pulls = new PullScheduler(context, pullFactory, closedTimestampPublisher, purgeRules, this::requestProgress);
+        transferProgress = new TransferProgressUpdater(context, table, pulls);
         discarder = new Discarder(context, table, store, closedTimestampPublisher, this::requestProgress);
         partitionRepairer = new PartitionRepairer(context, table, pullFactory, discarder, eligibility);
         readiness = new ReadinessTracker(context, table, store, rollbacks);
@@ -163,7 +161,7 @@ public final class Convergence {
                     return CompletableFuture.allOf(rounds.runAllRounds(), rackObservers.start());
                 })
                 .thenCompose(_ -> {
-                    publishUncheckedNodes();
+                    uncheckedNodes.publishNodes();
                     return disk.awaitFirstContacts();
                 })
                 .thenComposeAsync(_ -> closeAndPersist(), context.loop())
@@ -212,7 +210,7 @@ public final class Convergence {
         readiness.onMetadataChanged();
         coverage.onMetadataChanged();
         // A short transfer ends before the next tick.
-        updateBootstrapProgress();
+        transferProgress.updateBootstraps();
         requestProgress();
     }
 
@@ -419,44 +417,18 @@ public final class Convergence {
         context.loop().schedule(context.settings().getTickNanos(), this::runTick);
         rounds.startDueRounds(choosePace());
         rackObservers.onTick();
-        publishUncheckedNodes();
+        uncheckedNodes.publishNodes();
         rollbacks.startEpochConfirmationIfNeeded();
         coverage.startConfirmationIfNeeded();
         waiters.completeWaiters();
         readiness.reportBootstraps();
         discarder.quarantineUnreadableFilesIfRebuilt();
         discarder.releaseQuarantinedFilesIfNeeded();
-        updateBootstrapProgress();
-        pulls.getCatchUpProgress().updateProgress(table, this::countBacklogs, _ -> false, context.getNowNanos());
+        transferProgress.updateBootstraps();
+        transferProgress.updateCatchUps(updater.getLag());
         if (context.settings().isEnabled()) {
             auditor.startStepIfDue();
         }
-    }
-
-    private void updateBootstrapProgress() {
-        pulls.getBootstrapProgress()
-                .updateProgress(
-                        table, Convergence::countMissingSnapshots, this::hasPendingBootstrap, context.getNowNanos());
-    }
-
-    private static int countMissingSnapshots(KeyspaceReplicas keyspace) {
-        return keyspace.countReplicas(state -> state.getPhase() != Phase.WHOLE) == 0
-                ? TransferProgress.NO_TRANSFER
-                : keyspace.countReplicas(state -> state.getStep() != Step.ROUNDS);
-    }
-
-    private boolean hasPendingBootstrap(int keyspaceId) {
-        KeyspaceMetadata keyspace = context.getMetadata().getKeyspace(keyspaceId);
-        return keyspace != null
-                && keyspace.replicaSets().getRuns().stream()
-                        .anyMatch(run -> run.value().pendingBootstrap().length > 0);
-    }
-
-    private int countBacklogs(KeyspaceReplicas keyspace) {
-        int count = updater.getLag().countBacklogs(keyspace);
-        return count == 0 || countMissingSnapshots(keyspace) != TransferProgress.NO_TRANSFER
-                ? TransferProgress.NO_TRANSFER
-                : count;
     }
 
     private Pace choosePace() {
@@ -466,29 +438,8 @@ public final class Convergence {
         return lastAdmittedHlcTime >= closedTimestampPublisher.getLagHlcTime() ? Pace.ACTIVE : Pace.IDLE;
     }
 
-    /** Once its peers have confirmed or rebuilt every range, the shard needs no further check of the marker. */
-    private void publishUncheckedNodes() {
-        boolean isConfirmed = !table.getReplicas().isEmpty()
-                && table.countReplicas(state -> state != ReplicaState.READY && state.getPhase() != Phase.BOOTSTRAPPING)
-                        == 0;
-        List<UncheckedNode> nodes = isConfirmed
-                ? List.of()
-                : Stream.concat(
-                                table.getPeers().stream()
-                                        .filter(peer -> !peer.hasCheckedDisk() && !peer.isDeclaredDead())
-                                        .map(peer -> new UncheckedNode(peer.nodeId, peer.endpoint.address())),
-                                rackObservers.streamUncheckedNodes())
-                        .distinct()
-                        .toList();
-        disk.getMarkerChecks()
-                .setUncheckedNodes(
-                        context.rpc().getLocalEndpoint().shard(),
-                        nodes,
-                        table.getPeers().stream().anyMatch(peer -> peer.hasCheckedDisk()));
-    }
-
     private void requestProgress() {
-        publishUncheckedNodes();
+        uncheckedNodes.publishNodes();
         scheduleRequestedRounds();
         updater.requestDispatch();
     }

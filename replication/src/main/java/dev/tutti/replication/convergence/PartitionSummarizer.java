@@ -50,7 +50,8 @@ public final class PartitionSummarizer {
         RangeReplica replica = table.getReplica(keyspaceId, range);
         // An override counts a copy as complete although it may lack rows, which only an audit then restores.
         if (replica == null
-                || replica.getReplicaSet().isMoving()
+                || replica.getReplicaSet().isJoint()
+                || replica.getReplicaSet().isLearner(table.getNodeId())
                 || context.cluster().hasAcceptedDataLoss()) {
             return PartitionSummary.UNKNOWN;
         }

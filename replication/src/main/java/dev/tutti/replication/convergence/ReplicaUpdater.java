@@ -172,7 +172,7 @@ final class ReplicaUpdater {
         }
         discarder.logDiscardEnds();
         if (!pending.isEmpty()) {
-            readiness.promoteReplicas(pending);
+            readiness.promoteReplicas(pending, closedTimestampPublisher.getLagHlcTime());
         }
     }
 }

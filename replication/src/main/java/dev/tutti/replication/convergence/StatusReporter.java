@@ -166,7 +166,7 @@ record StatusReporter(
                                 + String.join(", ", markerChecks.listAwaitedAddresses())
                                 + " (stop a node whose start hangs)";
             case REBUILD_PROVISIONAL ->
-                "rebuilt from the replicas that are not excluded, so they answer when a quorum needs them";
+                "rebuilt from the replicas that count toward quorums, so they answer when a quorum needs them";
             case BOOTSTRAP_DISCARDING -> "discarding obsolete data before a fill";
             default ->
                 (replica.getLinks().isEmpty() ? "the only copy is lost, because " : "rebuilding, because ")

@@ -221,15 +221,16 @@ public final class ReplicaInspector {
         }
     }
 
-    /** Returns the subsets of nodeIds that just meet the consistency level, in both replica sets of a moving range. */
+    /** Returns the subsets of nodeIds that just meet the consistency level, in both replica sets of a joint move. */
     private List<List<Integer>> listMinimalQuorums(
             PartitionKey key, ConsistencyLevel consistency, List<Integer> nodeIds) {
         ReplicaSet replicas = getReplicas(key);
-        IntPredicate isQuorum = mask -> Stream.of(replicas.current(), replicas.target())
-                .allMatch(ids -> Arrays.stream(ids)
-                                .filter(selectNodes(nodeIds, mask)::contains)
-                                .count()
-                        >= (consistency == ConsistencyLevel.ONE ? 1 : ids.length / 2 + 1));
+        IntPredicate isQuorum =
+                mask -> Stream.of(replicas.current(), replicas.hasLearners() ? replicas.current() : replicas.target())
+                        .allMatch(ids -> Arrays.stream(ids)
+                                        .filter(selectNodes(nodeIds, mask)::contains)
+                                        .count()
+                                >= (consistency == ConsistencyLevel.ONE ? 1 : ids.length / 2 + 1));
         var quorumMasks = new ArrayList<Integer>();
         for (int mask = 1; mask < 1 << nodeIds.size(); mask++) {
             int candidate = mask;

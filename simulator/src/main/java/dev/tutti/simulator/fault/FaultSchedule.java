@@ -27,6 +27,7 @@ public final class FaultSchedule {
     private final RandomGenerator random;
     private final FaultTimer timer;
     private final ReplicaLossFaults losses;
+    private final JoinerFaults joiners;
     private final @Nullable OutageFaults outages;
     private final Duration startDelay;
     private final List<Runnable> enabledFaults = new ArrayList<>();
@@ -67,6 +68,8 @@ public final class FaultSchedule {
                 operator::changeGracePeriod);
         enableSome(operator::joinNodes, operator::decommissionNode, operator::cancelDecommission);
         enableSome(operator::changeReplicationFactor);
+        joiners = new JoinerFaults(cluster, timer, supervisor, faults, operator);
+        enableSome(joiners::disturbNextMove);
         var compound = new CompoundFaults(cluster, timer, faults, selective, operator);
         enableSome(
                 atServingNode(compound::moveRangesPastStaleNode),
@@ -119,6 +122,11 @@ public final class FaultSchedule {
         if (outages != null) {
             outages.checkAvailability();
         }
+    }
+
+    /** See {@link JoinerFaults#checkAvailability}. Call it after {@link #heal}. */
+    public void checkJoinAvailability(Consumer<SimulatedNode> requestCheck) {
+        joiners.checkAvailability(requestCheck);
     }
 
     /** Returns whether the promises hold in the layout when one node loses its data. */

@@ -81,13 +81,15 @@ final class TransientFaults {
     }
 
     void pauseNode() {
-        injectAtRunningNode("pausing", node -> {
-            SimulatedProcess process = node.getProcess();
-            process.pause();
-            timer.runLater(() -> {
-                LOGGER.info("resuming {}", node);
-                process.resume();
-            });
+        injectAtRunningNode("pausing", this::pauseNode);
+    }
+
+    void pauseNode(SimulatedNode node) {
+        SimulatedProcess process = node.getProcess();
+        process.pause();
+        timer.runLater(() -> {
+            LOGGER.info("resuming {}", node);
+            process.resume();
         });
     }
 
@@ -141,9 +143,11 @@ final class TransientFaults {
     }
 
     void slowDisk() {
-        injectAtRunningNode(
-                "slowing the disk of",
-                node -> timer.runLater(slowDisk(node, Duration.ofMillis(random.nextInt(20, 1_000)))));
+        injectAtRunningNode("slowing the disk of", this::slowDisk);
+    }
+
+    void slowDisk(SimulatedNode node) {
+        timer.runLater(slowDisk(node, Duration.ofMillis(random.nextInt(20, 1_000))));
     }
 
     /** Makes a sync at node take about a tick of anti-entropy until the run heals, and sets its clock behind. */

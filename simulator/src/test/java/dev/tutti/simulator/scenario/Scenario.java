@@ -2,6 +2,7 @@ package dev.tutti.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.cluster.time.TimeService;
 import dev.tutti.core.data.Atoms;
 import dev.tutti.core.data.Mutation;
@@ -125,6 +126,11 @@ public final class Scenario {
                 .toList();
         simulation.getNetwork().heal();
         simulation.getNetwork().partition(List.of(isolated.getAddress()), otherAddresses);
+    }
+
+    /** Runs until an epoch promotes learners. A drop filter that is set then keeps their move joint. */
+    public void runUntilPromotion() {
+        simulation.runUntil(() -> cluster.getLatestMetadata().countRanges(ReplicaSet::isPromoted) > 0);
     }
 
     public void resumeHints() {

@@ -254,7 +254,9 @@ public final class PullScheduler {
     private boolean isAwaitingPeerPulls(RangeReplica replica, long nowNanos) {
         for (ReplicaLink link : replica.getLinks()) {
             long waitedNanos = nowNanos - link.peer.getCatchUpProgressNanos();
-            if (!link.hasPeerCaughtUp() && waitedNanos < context.settings().getPeerPullTimeoutNanos()) {
+            if (!link.hasPeerCaughtUp()
+                    && !replica.getReplicaSet().isLearner(link.peer.nodeId)
+                    && waitedNanos < context.settings().getPeerPullTimeoutNanos()) {
                 return true;
             }
         }

@@ -42,6 +42,10 @@ public final class ReadinessRules {
                 : counted.allMatch(condition);
     }
 
+    static boolean holdsForVoters(RangeReplica replica, Predicate<ReplicaLink> condition) {
+        return replica.getLinks().stream().filter(ReplicaLink::isPeerVoter).allMatch(condition);
+    }
+
     /** Returns whether this replica and the whole ones that it has pulled past requiredHlcTime are a majority. */
     static boolean hasPulledWholeMajority(RangeReplica replica, int localNodeId, long requiredHlcTime) {
         ReplicaSet replicas = replica.getReplicaSet();

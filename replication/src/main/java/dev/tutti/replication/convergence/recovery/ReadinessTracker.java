@@ -61,7 +61,8 @@ public final class ReadinessTracker {
         return replica.getReplicaSet().needsBootstrap(nodeId);
     }
 
-    public void promoteReplicas(List<RangeReplica> candidates) {
+    /** @param lagHlcTime a learner has caught up once it has pulled its sources past this time */
+    public void promoteReplicas(List<RangeReplica> candidates, long lagHlcTime) {
         long lastSuspicionNanos = table.getBootNanos();
         long requiredHlcTime = context.closedTimestampClock().getHlcTimeBound(lastSuspicionNanos);
         for (RangeReplica replica : candidates) {
@@ -70,7 +71,7 @@ public final class ReadinessTracker {
                 requiredHlcTime = context.closedTimestampClock().getHlcTimeBound(lastSuspicionNanos);
             }
             if (!eligibility.mayBeInObsoleteReplicaSet(replica) && !mayHaveLostEpochOfPeer(replica)) {
-                promoteReplica(replica, requiredHlcTime);
+                promoteReplica(replica, requiredHlcTime, lagHlcTime);
             }
         }
         soleReplicas.startScanIfNeeded();
@@ -91,7 +92,7 @@ public final class ReadinessTracker {
                 .anyMatch(link -> link.peer.getReportedEpoch() > epoch || link.peer.getEnforcedEpoch() > enforcedEpoch);
     }
 
-    private void promoteReplica(RangeReplica replica, long requiredHlcTime) {
+    private void promoteReplica(RangeReplica replica, long requiredHlcTime, long lagHlcTime) {
         boolean needsBootstrap = needsBootstrap(replica);
         if (!replica.isReady() && replica.getPhase() != Phase.BOOTSTRAPPING) {
             if (replica.isStartRecordedByAllPeers() && ReadinessRules.isConfirmedByAllPeers(replica, requiredHlcTime)) {
@@ -100,13 +101,13 @@ public final class ReadinessTracker {
                 markProvisionalIfProven(replica, requiredHlcTime);
             } else if (replica.getState() == ReplicaState.REBUILD_ROUNDS
                     && !replica.isRebuildEnding()
-                    && isProvenByExclusion(replica, requiredHlcTime)) {
+                    && isProvenByCountingPeers(replica, requiredHlcTime)) {
                 replica.markProvisional(() -> true);
             }
         }
         if (needsBootstrap
                 && !isReporting
-                && isBootstrapped(replica, requiredHlcTime)
+                && isBootstrapped(replica, requiredHlcTime, lagHlcTime)
                 && !soleReplicas.queueScanIfNeeded(replica)) {
             bootstrappedReplicas.add(replica);
         }
@@ -124,7 +125,7 @@ public final class ReadinessTracker {
     private void markProvisionalIfProven(RangeReplica replica, long requiredHlcTime) {
         if (rollbacks.isProvenByMarker()) {
             replica.markProvisional(rollbacks::isProvenByMarker);
-        } else if (isProvenByExclusion(replica, requiredHlcTime)
+        } else if (isProvenByCountingPeers(replica, requiredHlcTime)
                 || (replica.hasSafeClosedTimestamp()
                         && rollbacks.isProvenByAttesters(
                                 diskId -> ReadinessRules.isAttesterPulled(replica, diskId, requiredHlcTime)))) {
@@ -134,6 +135,15 @@ public final class ReadinessTracker {
                 && ReadinessRules.hasPulledWholeMajority(replica, nodeId, requiredHlcTime)) {
             replica.markReadableAlone();
         }
+    }
+
+    /** Such a proof makes a replica only provisional: a peer that it omits may have imported a row that the replica has lost. */
+    private boolean isProvenByCountingPeers(RangeReplica replica, long requiredHlcTime) {
+        return isProvenByExclusion(replica, requiredHlcTime)
+                || (eligibility.mayDisregardLearners(replica)
+                        && replica.hasSafeClosedTimestamp()
+                        && ReadinessRules.holdsForVoters(
+                                replica, link -> link.getVerifiedHlcTime() >= requiredHlcTime));
     }
 
     private boolean isProvenByExclusion(RangeReplica replica, long requiredHlcTime) {
@@ -178,7 +188,7 @@ public final class ReadinessTracker {
         for (RangeReplica replica : bootstrappedReplicas) {
             // A rebuild may have started since the update.
             if (eligibility.canRead(replica)) {
-                if (replica.getPhase() == Phase.BOOTSTRAPPING) {
+                if (replica.getPhase() == Phase.BOOTSTRAPPING && !eligibility.isLearner(replica)) {
                     replica.finishBootstrap();
                 }
                 bootstrapped.add(new BootstrappedRange(
@@ -234,7 +244,7 @@ public final class ReadinessTracker {
         return new UnreadyReplica(replica.keyspace.keyspaceId, replica.range, kind);
     }
 
-    private boolean isBootstrapped(RangeReplica replica, long suspicionHlcTime) {
+    private boolean isBootstrapped(RangeReplica replica, long suspicionHlcTime, long lagHlcTime) {
         if (replica.getStep() != Step.ROUNDS || !eligibility.canRead(replica)) {
             return false;
         }
@@ -244,6 +254,9 @@ public final class ReadinessTracker {
                 : Convergence.NO_WATERMARK;
         BootstrapTask task =
                 context.getMetadata().createBootstrapTask(nodeId, replica.keyspace.keyspaceId, replica.range);
-        return ReadinessRules.isBootstrapped(replica, task, requiredHlcTime);
+        return ReadinessRules.isBootstrapped(
+                replica,
+                task,
+                eligibility.isLearner(replica) ? Math.max(requiredHlcTime, lagHlcTime) : requiredHlcTime);
     }
 }

@@ -71,15 +71,21 @@ public record ReplicaEligibility(ReplicaTable table, RollbackDetector rollbacks)
                 && (replica.isDiscarding() ? !rollbacks.mayHaveLostEpoch() : replica.hasSafeClosedTimestamp());
     }
 
-    /** Returns whether the replica is a full member of quorums: it is not excluded, and both its answers and its
+    /** Returns whether the replica is a full member of quorums: it is neither excluded nor a learner, and both its answers and its
      * acknowledgements count.
      */
     public boolean canVote(int keyspaceId, int range) {
         RangeReplica replica = table.getReplica(keyspaceId, range);
         return replica != null
                 && !isExcluded(replica)
+                && !isLearner(replica)
                 && canRead(keyspaceId, range)
                 && canAcknowledge(keyspaceId, range);
+    }
+
+    /** A learner answers like any bootstrapping replica, for the coordinators at the version that promotes it. */
+    boolean isLearner(RangeReplica replica) {
+        return replica.getReplicaSet().isLearner(table.getNodeId());
     }
 
     private boolean isExcluded(RangeReplica replica) {
@@ -138,6 +144,16 @@ public record ReplicaEligibility(ReplicaTable table, RollbackDetector rollbacks)
                         replica, isExcluded(replica), link -> link.peer.hasRecordedStart());
     }
 
+    /**
+     * Returns whether the replica needs no learner for a proof, once it has pulled the others: no quorum has relied on one.
+     * As for an exclusion, a copied directory needs all peers.
+     */
+    boolean mayDisregardLearners(RangeReplica replica) {
+        return replica.getReplicaSet().hasLearners()
+                && !rollbacks.isUnconfirmedCopy()
+                && ReadinessRules.holdsForVoters(replica, link -> link.peer.hasRecordedStart());
+    }
+
     /** Returns whether this shard replicates the range, has lost its data, and has yet to get it back. */
     public boolean isRebuilding(int keyspaceId, int range) {
         RangeReplica replica = table.getReplica(keyspaceId, range);
@@ -147,7 +163,11 @@ public record ReplicaEligibility(ReplicaTable table, RollbackDetector rollbacks)
     /** Returns the {@link SourceFlags} that peers are told. */
     public int getSourceFlags(RangeReplica replica) {
         Phase phase = replica.getPhase();
-        int flags = (phase == Phase.BOOTSTRAPPING || replica.getStep() != Step.ROUNDS ? SourceFlags.NO_SOURCE : 0)
+        // A learner that has been promoted before may be whole, and still lacks writes that a quorum has acknowledged.
+        boolean isLearner = isLearner(replica);
+        int flags = (phase == Phase.BOOTSTRAPPING || isLearner || replica.getStep() != Step.ROUNDS
+                        ? SourceFlags.NO_SOURCE
+                        : 0)
                 | (replica.hasOldRows() ? SourceFlags.HAS_OLD_ROWS : 0);
         if (!replica.isPullable()) {
             return flags;
@@ -158,7 +178,7 @@ public record ReplicaEligibility(ReplicaTable table, RollbackDetector rollbacks)
                 && !mayHaveLostOnlyEpochApplication(replica)) {
             flags |= SourceFlags.INTACT;
         }
-        if (phase == Phase.WHOLE) {
+        if (phase == Phase.WHOLE && !isLearner) {
             flags |= SourceFlags.WHOLE;
             flags |= canRead(replica) ? SourceFlags.READABLE : 0;
             flags |= replica.isReady() ? SourceFlags.CONFIRMED : 0;
@@ -168,7 +188,7 @@ public record ReplicaEligibility(ReplicaTable table, RollbackDetector rollbacks)
 
     /**
      * Returns whether a peer's closed timestamp lets the replica admit writes. A whole replica's acknowledgement counts
-     * toward a quorum, so that needs every peer that is not excluded, unless timed proofs are trusted. No quorum relies on any other replica
+     * toward a quorum, so that needs every peer that is neither excluded nor a learner, unless timed proofs are trusted. No quorum relies on any other replica
      * alone.
      */
     public boolean mayRelyOnPeerClosedTimestamp(RangeReplica replica) {
@@ -176,6 +196,7 @@ public record ReplicaEligibility(ReplicaTable table, RollbackDetector rollbacks)
                 && (replica.getPhase() != Phase.WHOLE
                         || rollbacks.trustsTimedProofs()
                         || replica.isStartRecordedByAllPeers()
+                        || mayDisregardLearners(replica)
                         || mayRelyOnExclusion(replica));
     }
 

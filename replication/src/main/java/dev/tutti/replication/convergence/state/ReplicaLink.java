@@ -111,9 +111,14 @@ public final class ReplicaLink {
                 && pulledEnforcedEpoch >= replica.getReplicaSet().exclusionEpoch();
     }
 
-    /** Returns whether the peer is neither excluded from the range nor declared dead. */
+    /** Returns whether the peer is a voter that is not excluded from the range. */
     public boolean isPeerCounted() {
-        return !replica.getReplicaSet().isExcluded(peer.nodeId) && !peer.isDeclaredDead();
+        return !replica.getReplicaSet().isExcluded(peer.nodeId) && isPeerVoter();
+    }
+
+    /** Returns whether the peer is neither a learner nor declared dead. */
+    public boolean isPeerVoter() {
+        return !replica.getReplicaSet().isLearner(peer.nodeId) && !peer.isDeclaredDead();
     }
 
     private boolean isVerified() {

@@ -396,7 +396,7 @@ public final class ReplicaTable {
     }
 
     private boolean isAwaitingBootstrap(ReplicaSet replicaSet) {
-        return replicaSet.needsBootstrap(nodeId) && !replicaSet.isCurrent(nodeId);
+        return replicaSet.isLearner(nodeId) || (replicaSet.needsBootstrap(nodeId) && !replicaSet.isCurrent(nodeId));
     }
 
     /**

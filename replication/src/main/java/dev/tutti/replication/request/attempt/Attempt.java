@@ -17,6 +17,9 @@ import java.util.function.Predicate;
  * One round of messages to a range's replicas on behalf of a request. Confined to the coordinator's event loop.
  */
 public abstract class Attempt extends QuorumTracker implements ReplicaResponder {
+    /** An attempt is overdue after an eighth of the timeout, so a demotion has five eighths of it left. */
+    private static final int DEMOTION_CHECKS_PER_TIMEOUT = 4;
+
     protected final CoordinatorContext context;
     final CoordinatedRequest<?> request;
     public final Route route;
@@ -48,6 +51,36 @@ public abstract class Attempt extends QuorumTracker implements ReplicaResponder 
     final void handleOverdue() {
         context.peerHealth.suspectReplicas(route, getAwaitedMask());
         hedge(true);
+        scheduleDemotionCheck();
+    }
+
+    private void scheduleDemotionCheck() {
+        if (route.isPromoted() && isActive && !request.isFinished()) {
+            context.shard.loop().schedule(context.timeoutNanos / DEMOTION_CHECKS_PER_TIMEOUT, this::checkDemotion);
+        }
+    }
+
+    /** If the current replicas have answered, the request starts over after a demotion, unless it succeeds before. */
+    private void checkDemotion() {
+        if (isActive && route.needsDemotion(request.consistency, getSucceededMask() | getConditionalMask())) {
+            var demotion = context.demotions.demoteIncomingReplicas(route, request.range);
+            context.shard.loop().requireSuccess(demotion.thenRun(this::retryIfObsolete));
+        } else {
+            scheduleDemotionCheck();
+        }
+    }
+
+    private void retryIfObsolete() {
+        if (isActive && !request.isFinished() && !context.isCurrent(route, request.range)) {
+            deactivate();
+            request.retry(describeTimeout());
+        }
+    }
+
+    final void deactivateIfActive() {
+        if (isActive) {
+            deactivate();
+        }
     }
 
     protected final void activate() {
@@ -176,13 +209,15 @@ public abstract class Attempt extends QuorumTracker implements ReplicaResponder 
     }
 
     final void expire() {
-        if (isActive) {
-            deactivate();
-        }
+        deactivateIfActive();
+        request.fail(describeTimeout());
+    }
+
+    private RequestFailure describeTimeout() {
         QuorumPolicy.Group group = policy.getLimitingGroup(getSucceededMask());
         int requiredCount = group.requiredCount();
         int receivedCount = group.countReplicas(getSucceededMask());
         String cause = receivedCount + " of " + requiredCount + " required replicas answered before the timeout";
-        request.fail(new RequestFailure.TimedOut(requiredCount, receivedCount, request.describeShortfall(cause)));
+        return new RequestFailure.TimedOut(requiredCount, receivedCount, request.describeShortfall(cause));
     }
 }

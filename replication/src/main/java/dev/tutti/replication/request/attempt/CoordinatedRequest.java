@@ -46,6 +46,10 @@ public abstract class CoordinatedRequest<T> {
     private boolean hasPassedClockCheck;
     private boolean isAwaitingClockCheck;
     private @Nullable Attempt lastAttempt;
+
+    /** The failure that the request has postponed for a demotion, which it does once at most. */
+    private @Nullable RequestFailure postponedFailure;
+
     private @Nullable Cancellable deadlineTimer;
 
     /** Null once finished: a replica's read may retain this request for long, and must not retain its caller's rows. */
@@ -142,6 +146,8 @@ public abstract class CoordinatedRequest<T> {
             lastAttempt.expire();
         } else if (isAwaitingClockCheck) {
             fail(CLOCK_CHECK_TIMEOUT);
+        } else if (postponedFailure != null) {
+            fail(postponedFailure);
         }
     }
 
@@ -154,7 +160,7 @@ public abstract class CoordinatedRequest<T> {
         int aliveMask = context.peerHealth.findAliveMask(route);
         RequestFailure refusal = route.checkAvailability(consistency, aliveMask);
         if (refusal != null) {
-            return refusal;
+            return refuseOrAwaitDemotion(route, aliveMask, refusal);
         }
         if (attemptCount == 0 && !hasPassedClockCheck && needsClockCheck(route) && context.pauseGuard.hasPeers()) {
             awaitClockCheck(route);
@@ -162,6 +168,31 @@ public abstract class CoordinatedRequest<T> {
         }
         attemptCount++;
         return startAttempt(table, route, aliveMask, nowNanos);
+    }
+
+    /**
+     * Returns refusal, or else null if the replicas in usableMask suffice once the incoming ones are learners again. The
+     * request then starts over after that demotion.
+     */
+    protected final @Nullable RequestFailure refuseOrAwaitDemotion(
+            Route route, int usableMask, RequestFailure refusal) {
+        // An earlier attempt may have been applied, which a refusal would deny.
+        return tryAwaitDemotion(route, usableMask, lastAttempt == null ? refusal : lastAttempt.describeFailure())
+                ? null
+                : refusal;
+    }
+
+    private boolean tryAwaitDemotion(Route route, int usableMask, RequestFailure failure) {
+        if (postponedFailure != null || !route.needsDemotion(consistency, usableMask)) {
+            return false;
+        }
+        postponedFailure = failure;
+        enforceDeadline();
+        context.shard
+                .loop()
+                .requireSuccess(
+                        context.demotions.demoteIncomingReplicas(route, range).thenRun(() -> retry(failure)));
+        return true;
     }
 
     /** Starts over with the verdict. It waits even if this node counts as cut off, which may be from before a pause. */
@@ -191,7 +222,13 @@ public abstract class CoordinatedRequest<T> {
         }
     }
 
+    /** Ends the request, unless its last attempt has failed only because of a promoted replica. */
     public final void fail(RequestFailure failure) {
+        Attempt attempt = lastAttempt;
+        if (attempt != null && tryAwaitDemotion(attempt.route, ~attempt.getFailedMask(), failure)) {
+            attempt.deactivateIfActive();
+            return;
+        }
         RequestCallback<T> recipient = finish();
         if (recipient != null) {
             recipient.onFailure(failure);

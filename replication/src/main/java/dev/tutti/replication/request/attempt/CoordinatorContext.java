@@ -11,6 +11,7 @@ import dev.tutti.replication.replica.Replica;
 import dev.tutti.replication.replica.ReplicaStatus;
 import dev.tutti.replication.request.RequestSettings;
 import dev.tutti.replication.request.clock.PauseGuard;
+import dev.tutti.replication.request.routing.DemotionRequester;
 import dev.tutti.replication.request.routing.HedgePolicy;
 import dev.tutti.replication.request.routing.NodeSuspicions;
 import dev.tutti.replication.request.routing.PeerHealth;
@@ -34,6 +35,7 @@ public final class CoordinatorContext {
     public final HedgePolicy hedgePolicy;
     public final long timeoutNanos;
 
+    final DemotionRequester demotions;
     final ByteWriter message = new ByteWriter();
 
     int inFlightCount;
@@ -53,6 +55,7 @@ public final class CoordinatorContext {
         peerHealth = new PeerHealth(shard, suspicions, timeoutNanos);
         routes = new RouteTable(shard, peerHealth, shardCount);
 
+        demotions = new DemotionRequester(shard, this::isCurrent);
         pauseGuard = new PauseGuard(shard, timeoutNanos, maxClockOffsetMicros);
         hedgePolicy = new HedgePolicy(settings.minHedgeDelay().toNanos());
         attempts = new AttemptTable(shard.loop(), timeoutNanos, hedgePolicy::getDelayNanos);

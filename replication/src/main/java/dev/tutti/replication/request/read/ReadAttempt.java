@@ -93,7 +93,7 @@ abstract class ReadAttempt extends Attempt {
                 read.fail(new RequestFailure.ExceedsReservation((int) detail));
             }
             case TOO_LARGE -> {
-                boolean isWatermarkLater = detail > command.repairedHlcTime() && !route.isMoving;
+                boolean isWatermarkLater = detail > command.repairedHlcTime() && !route.isJoint;
                 if (isWatermarkLater) {
                     read.recordWatermark(route, detail);
                 }

@@ -103,11 +103,11 @@ final class ReadRequest extends CoordinatedRequest<ReadResult> {
             return createFailure(route, "the listed ranges no longer share replicas");
         }
         needsAllReplicas = (binding != null && isBound)
-                ? binding.hasAllReplicas(route.allMask)
-                : (readinessFailure != null && aliveMask == route.allMask);
+                ? binding.hasAllReplicas(route.voterMask)
+                : (readinessFailure != null && route.hasAllVoters(aliveMask));
         // The watermark predates every answer, so each replica that answers has applied the tombstones it lets others
         // omit. A replica that is still bootstrapping may not have.
-        long repairedHlcTime = route.isMoving ? Convergence.NO_WATERMARK : getWatermark(route);
+        long repairedHlcTime = route.isJoint ? Convergence.NO_WATERMARK : getWatermark(route);
         long unselectedColumnMask = undecidedCount < MAX_UNDECIDED_COUNT ? command.unselectedColumnMask() : 0;
         ReadCommand visible = command.withColumns(unselectedColumnMask, table.getLastKeyColumnId())
                 .withVisibility(
@@ -175,7 +175,7 @@ final class ReadRequest extends CoordinatedRequest<ReadResult> {
     void retryWithAllReplicas(Route route, int aliveMask, RequestFailure failure) {
         if (readinessFailure != null
                 || isBound
-                || aliveMask != route.allMask
+                || !route.hasAllVoters(aliveMask)
                 || (rangeScan != null && rangeScan.hasSeveralRanges())) {
             fail(Objects.requireNonNullElse(readinessFailure, failure));
             return;
@@ -184,7 +184,7 @@ final class ReadRequest extends CoordinatedRequest<ReadResult> {
         retry(failure);
     }
 
-    /** Returns whether the current attempt's fetch needs an answer from every member of the replica set. */
+    /** Returns whether the current attempt's fetch needs an answer from every replica but the learners. */
     boolean needsAllReplicas() {
         return needsAllReplicas;
     }
@@ -203,7 +203,7 @@ final class ReadRequest extends CoordinatedRequest<ReadResult> {
     /** Returns which replicas must answer. */
     QuorumPolicy getFetchPolicy(Route route) {
         if (needsAllReplicas) {
-            return new QuorumPolicy(new QuorumPolicy.Group(route.allMask, route.peers.length));
+            return new QuorumPolicy(new QuorumPolicy.Group(route.voterMask, Integer.bitCount(route.voterMask)));
         }
         return binding != null && isBound ? binding.createPolicy() : route.getPolicy(consistency);
     }

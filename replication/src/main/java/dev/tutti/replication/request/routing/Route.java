@@ -7,6 +7,7 @@ import dev.tutti.replication.replica.Fence;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.RequestFailure;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,13 +24,19 @@ public final class Route {
     public final CoordinatorPeer[] peers;
     public final boolean isMoving;
 
+    /** Whether a replica that is still bootstrapping may answer. */
+    public final boolean isJoint;
+
     /** The slot of the coordinator's own shard, or {@link #NO_SLOT}. */
     public final int localSlot;
 
     public final int allMask;
     public final int remoteMask;
 
-    /** The replicas that stay through a move, each of which counts toward both quorums. */
+    /** All replicas but the learners, which get every write and whose responses count for nothing. */
+    public final int voterMask;
+
+    /** The replicas that count toward every group: those that stay through a joint move, or else the current ones. */
     public final int retainedMask;
 
     /** Per range of the keyspace, the highest watermark that a replica has reported in this epoch. */
@@ -41,6 +48,7 @@ public final class Route {
     /** The reads that must pass to make up for the confirmations that needed a second request. */
     public int secondRequestDebt;
 
+    private final ReplicaSet replicas;
     private final int currentMask;
     private final int excludedMask;
 
@@ -58,13 +66,16 @@ public final class Route {
         this.watermarks = watermarks;
         this.peers = peers;
         this.fence = fence;
+        this.replicas = replicas;
         isMoving = replicas.isMoving();
+        isJoint = replicas.isJoint();
+        voterMask = replicas.createMask(nodeId -> !replicas.isLearner(nodeId));
         localSlot = Math.max(NO_SLOT, Arrays.binarySearch(replicas.members(), localNodeId));
         allMask = replicas.createMask(_ -> true);
         remoteMask = replicas.createMask(nodeId -> nodeId != localNodeId);
         excludedMask = replicas.createMask(replicas::isExcluded);
         currentMask = replicas.createMask(replicas::isCurrent);
-        retainedMask = currentMask & replicas.createMask(replicas::isTarget);
+        retainedMask = isJoint ? currentMask & replicas.createMask(replicas::isTarget) : currentMask;
         Arrays.setAll(
                 policies,
                 index -> LEVELS[index].createPolicy(
@@ -73,6 +84,26 @@ public final class Route {
 
     public QuorumPolicy getPolicy(ConsistencyLevel consistency) {
         return policies[consistency.ordinal()];
+    }
+
+    /** Returns whether an epoch can make the incoming replicas learners again. */
+    public boolean isPromoted() {
+        return replicas.isPromoted();
+    }
+
+    /** Returns whether mask is no quorum, and would be one if the incoming replicas were learners again. */
+    public boolean needsDemotion(ConsistencyLevel consistency, int mask) {
+        return isPromoted()
+                && !getPolicy(consistency).isQuorum(mask)
+                && QuorumPolicy.forCurrentReplicas(replicas, consistency::getRequiredCount)
+                        .isQuorum(mask);
+    }
+
+    List<Integer> listIncomingNodeIds() {
+        return Arrays.stream(replicas.target())
+                .filter(replicas::isIncoming)
+                .boxed()
+                .toList();
     }
 
     /** Returns the refusal of a request for which the replicas in aliveMask are too few, or null. */
@@ -88,7 +119,7 @@ public final class Route {
                 aliveCount,
                 "Cannot achieve consistency level " + consistency + ": " + aliveCount + " replicas are alive and "
                         + requiredCount + " are required"
-                        + (isMoving ? ", both before and after a move" : "")
+                        + (isJoint ? ", both before and after a move" : "")
                         + ((aliveMask & excludedMask & ~group.slotMask()) != 0
                                 ? "; another is alive but still excluded, see tutti status"
                                 : ""));
@@ -97,6 +128,14 @@ public final class Route {
     /** Returns the replica with the lowest slot in mask, which must not be empty. */
     public CoordinatorPeer getFirstPeer(int mask) {
         return peers[Integer.numberOfTrailingZeros(mask)];
+    }
+
+    public boolean hasAllVoters(int mask) {
+        return (voterMask & ~mask) == 0;
+    }
+
+    public boolean isLearner(int slot) {
+        return (voterMask & (1 << slot)) == 0;
     }
 
     /** Returns whether the slot is a replica only after the move. */

@@ -72,7 +72,7 @@ final class RoundReads implements Function<Route, List<VoteMessage.RowRead>> {
     /** Returns the reads to send on route. A replica that is still bootstrapping may lack what the watermark covers. */
     @Override
     public List<VoteMessage.RowRead> apply(Route route) {
-        if (serialReadCount == 0 || route.isMoving) {
+        if (serialReadCount == 0 || route.isJoint) {
             return reads;
         }
         var visibleReads = new ArrayList<>(reads);

@@ -130,7 +130,8 @@ public final class TransactionCoordinator implements ForwardedHandler {
         }
         Route route =
                 context.routes.getRoute(table.keyspaceId(), Tokens.getRange(key.token(), metadata.getRangeCount()));
-        return route.checkAvailability(consistency, context.peerHealth.findAliveMask(route));
+        int aliveMask = context.peerHealth.findAliveMask(route);
+        return route.needsDemotion(consistency, aliveMask) ? null : route.checkAvailability(consistency, aliveMask);
     }
 
     void enqueue(QueuedStatement statement) {

@@ -182,7 +182,7 @@ final class VoteRequest extends CoordinatedRequest<VoteRequest> {
         return null;
     }
 
-    /** Goes to all live replicas, so that they admit the same writes and repair finds nothing to do. */
+    /** Goes to all live replicas but learners, so that they admit the same writes and repair finds nothing to do. */
     private final class VoteAttempt extends Attempt {
         private final VoteMessage message;
         private final List<PrepareReply> received;
@@ -195,14 +195,14 @@ final class VoteRequest extends CoordinatedRequest<VoteRequest> {
 
         void start(int aliveMask) {
             activate();
-            recordRequest(route.allMask);
-            for (int mask = route.remoteMask; mask != 0 && isActive(); mask &= mask - 1) {
+            recordRequest(route.voterMask);
+            for (int mask = route.remoteMask & route.voterMask; mask != 0 && isActive(); mask &= mask - 1) {
                 int slot = Integer.numberOfTrailingZeros(mask);
                 if ((aliveMask & (1 << slot)) == 0 || !send(slot)) {
                     receive(slot, ReplicaStatus.UNREACHABLE, 0, ReadResult.EMPTY);
                 }
             }
-            if (route.localSlot != Route.NO_SLOT && isActive()) {
+            if (route.localSlot != Route.NO_SLOT && isAwaiting(route.localSlot)) {
                 transactions.acceptor().vote(route.fence, message, this);
             }
         }

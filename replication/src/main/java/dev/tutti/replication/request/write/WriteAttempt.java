@@ -96,7 +96,7 @@ sealed class WriteAttempt extends Attempt permits ClockCheckedWriteAttempt, Loca
         overloadedMask |= status == ReplicaStatus.OVERLOADED ? 1 << slot : 0;
         boolean canExceedClosedTimestamp =
                 status == ReplicaStatus.TIMESTAMP_CLOSED && write.writes.hybridLogicalClock.advancePast(detail);
-        if (write.isFinished()) {
+        if (write.isFinished() || route.isLearner(slot)) {
             return;
         }
         if (status == ReplicaStatus.STALE_METADATA) {

@@ -57,10 +57,11 @@ sealed class WriteRequest extends CoordinatedRequest<WriteAcknowledgement> permi
         int fullMask = context.peerHealth.findFullDiskMask(route, nowNanos);
         if (fullMask != 0 && !policy.isQuorum(aliveMask & ~fullMask) && !mutation.isDeletion()) {
             // Drivers show the message of this error, but not that of a WriteFailure.
-            return new RequestFailure.Overloaded("The disk of replica "
+            var refusal = new RequestFailure.Overloaded("The disk of replica "
                     + route.getFirstPeer(fullMask).endpoint.address()
                     + " is full, and too few other replicas have space for consistency level " + consistency
                     + ". Deletes, DROP and TRUNCATE still work");
+            return refuseOrAwaitDemotion(route, aliveMask & ~fullMask, refusal);
         }
         long hlcTime = writes.hybridLogicalClock.generateHlcTime();
         // Storage and hints may still hold the rows of an earlier attempt.
@@ -99,7 +100,7 @@ sealed class WriteRequest extends CoordinatedRequest<WriteAcknowledgement> permi
                         + " are alive; start them, or see tutti status and tutti trust-disk");
         CompletableFuture<?> report = context.peerHealth.refreshReadiness(route, unreadyMask, nowNanos);
         if (report == null) {
-            return refusal;
+            return refuseOrAwaitDemotion(route, aliveMask & ~unreadyMask, refusal);
         }
         context.shard.loop().requireSuccess(report.thenRun(() -> retry(refusal)));
         return null;

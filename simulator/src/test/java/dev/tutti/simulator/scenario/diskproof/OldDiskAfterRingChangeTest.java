@@ -144,8 +144,9 @@ class OldDiskAfterRingChangeTest {
         SimulatedNode restored = scenario.getNode(3);
         SimulatedNetwork network = scenario.simulation.getNetwork();
         absent.getMachine().killProcess();
-        network.setDropFilter(message -> message.getRpcMethod().startsWith("pull."));
         scenario.cluster.apply(new RingChange.Decommission(departing.getNodeId()));
+        scenario.runUntilPromotion();
+        network.setDropFilter(message -> message.getRpcMethod().startsWith("pull."));
         scenario.simulation.runFor(SETTLE_TIME);
         SimulatedDisk.Image image = restored.getMachine().getDisk().createImage();
         SimulatedDisk.Image departingImage = departing.getMachine().getDisk().createImage();

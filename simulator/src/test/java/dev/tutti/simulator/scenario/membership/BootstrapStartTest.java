@@ -3,6 +3,7 @@ package dev.tutti.simulator.scenario.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.metadata.ReplicaSet;
+import dev.tutti.cluster.version.ProtocolVersions;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.simulator.Layouts;
@@ -21,7 +22,11 @@ import org.junit.jupiter.api.Test;
 class BootstrapStartTest {
     private static final int KEY_COUNT = 32;
 
-    private final Scenario scenario = new Scenario(1, Layouts.createFleetLayout(3));
+    /** Before the upgrade that enables learners, a move is joint from its start. */
+    private final Scenario scenario = new Scenario(
+            1,
+            Layouts.createFleetLayout(3),
+            cluster -> cluster.setMaxProtocolVersion(ProtocolVersions.SUPPORTED.oldest()));
 
     @Test
     void acknowledgesWritesDuringJoinWhileEachRoundPageIsSlow() {

@@ -203,10 +203,10 @@ class HandoverTest {
         scenario.pauseRepair();
         scenario.cluster.apply(new RingChange.Decommission(nodeId));
         scenario.simulation.runFor(Duration.ofSeconds(1));
-        // Every range of a leaving node moves, so it acknowledges no write alone.
+        // Its successors are still learners, so it acknowledges the write alone.
         scenario.isolateNode(node);
         assertThat(scenario.write(node, ConsistencyLevel.ONE, key, scenario.createValue(0, 1)))
-                .isEqualTo(Outcome.UNKNOWN);
+                .isEqualTo(Outcome.ACKNOWLEDGED);
         excludeNode(false);
         // The members then retain no entry of its removal.
         IntStream.range(0, 70).forEach(_ -> scenario.cluster.apply(new RingChange.RefreshAcceptors()));

@@ -234,13 +234,12 @@ class ReadConfirmationTest {
     }
 
     @Test
-    void confirmsNoMovingRange() {
+    void confirmsNoRangeInJointMove() {
         List<PartitionKey> keys =
                 IntStream.range(0, 32).mapToObj(scenario::createKey).toList();
         scenario.cluster.addNode("rack0").start();
+        scenario.runUntilPromotion();
         dropMessages(message -> message.getRpcMethod().equals("pull.open"));
-        scenario.simulation.runUntil(
-                () -> keys.stream().anyMatch(moved -> getReplicas(moved).isMoving()));
         scenario.simulation.runFor(REPAIR_TIME);
         key = keys.stream()
                 .filter(moved -> getReplicas(moved).isMoving())

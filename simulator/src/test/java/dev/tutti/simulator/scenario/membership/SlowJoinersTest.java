@@ -6,19 +6,17 @@ import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.model.Operation.Outcome;
 import dev.tutti.simulator.scenario.Scenario;
-import dev.tutti.testkit.junit.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** The open bugs of joins that README.md lists. Each test asserts the correct behavior. */
-class JoinKnownIssuesTest {
+/** A cluster doubles, which gives some ranges two new replicas. */
+class SlowJoinersTest {
     private static final Duration SETTLE_TIME = Duration.ofSeconds(30);
 
     @Test
-    @ExpectedFailure("QUORUM writes beside three responsive replicas")
     void acknowledgesQuorumWritesWhileTwoJoinersAreSlow() {
         var scenario = new Scenario(1, 3, 3);
         // The joiners take no write before a round, so only their pulls are dropped.
