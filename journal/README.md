@@ -264,6 +264,7 @@
 - [One statement of a role without rights stopped a node](bugs/limits/parser-stack-overflow.md)
 - [One statement that repeats a value stopped the node](bugs/limits/repeated-value-expansion.md)
 - [Each reset connection logged a warning](bugs/limits/reset-connection-log-flood.md)
+- [`COPY FROM` and scans behind deleted partitions were slow](bugs/limits/slow-import-and-scan.md)
 - [Large values stopped a node with a small heap](bugs/limits/small-heap-hostile-load.md)
 - [A client that stopped within a request made other clients' writes fail](bugs/limits/stalled-upload.md)
 - [Cached plans took many times the limit of the statement caches](bugs/limits/statement-cache-weight.md)

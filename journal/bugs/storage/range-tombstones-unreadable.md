@@ -23,14 +23,17 @@ The same could fail a read with over 8 MiB of unrepaired tombstones beside more 
 
 The digest now accepts a tombstone that any part of the earlier pass had, since all of those precede the moment that the response shows. It keeps the stamps from 2 s before the statement on, and the maximum of older ones. It has since been replaced by a [hash of the tombstones' effect](../../design/large-responses.md), which `RowDigestTest` tests.
 
-**Still open.** A read fails until repair if more than the limit of unrepaired tombstones cover one key and reach further than the newest of them. A row is limited too: no replica knows its size when it
+**Tombstones over one key** that reach further than the newest of them still failed the read. If more than 8 MiB cover the first key, a fourth pass now ends the window after 8 MiB of them have ended.
+Those that reach further span the whole window, so only their newest is returned. Ending the window with the newest tombstone would be simpler, but takes one part per tombstone.
+
+**Still open.** A row is limited: no replica knows its size when it
 admits a write, since concurrent writes through other replicas add to it, and refusing them after the fact would stop convergence. Selecting other columns, and
 deleting elements or the row, work at any size: a map of 150 MiB was replaced with one node down, and then repaired.
 
 **Failed attempt.** A build with messages of 256 MiB and without the limits on results read that map at 70 and 100 MiB, in 2.4 to 3.6 s, and timed out at 150 MiB. It only moves the limit,
 lets one read exceed the memory budget, and sends frames that b18cc03 refuses. A fix needs reads of a collection in parts, which CQL here lacks.
 
-**Test.** `ManyRangeTombstonesTest.readsRowsUnderMoreRangeTombstonesThanItMayKeep` and `readsRowsUnderNestedRangeTombstonesThatReplicasMayLack`.
+**Test.** `ManyRangeTombstonesTest.readsRowsUnderMoreRangeTombstonesThanItMayKeep`, `readsRowsUnderNestedRangeTombstonesThatReplicasMayLack` and `readsKeyUnderManyUnrepairedRangeTombstones`.
 
 Two related leads did not reproduce. A scan over 90,000 range tombstones, once seen to take 13 s, takes under 1 s since listings stop at a large header. If only some
 replicas have such a header, the partition is read separately (`RangeListingTest`).

@@ -16,14 +16,12 @@ import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.RowKeys;
 import dev.tutti.core.data.RowSlice;
-import dev.tutti.testkit.junit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -137,26 +135,30 @@ class ManyRangeTombstonesTest {
         }
     }
 
-    /** The open bugs of range tombstones that README.md lists. */
-    @Nested
-    class RangeTombstoneKnownIssuesTest {
-        /** Each delete ends before all earlier ones, so none supersedes another. Together they exceed the largest result. */
-        @Test
-        @ExpectedFailure("size of the refused result")
-        void readsKeyUnderManyUnrepairedRangeTombstones() {
-            var large = new EngineFixture(1, EngineFixture.createManualFlushSettings());
-            int deleteCount = 1_100;
-            for (int index = 0; index < deleteCount; index++) {
-                var slice =
-                        new RowSlice(RowSlice.ALL.start(), Arrays.copyOf(createLongKey(deleteCount - index), 62_000));
-                large.write(TestMutations.createDelete(KEY, RowKeys.createRangeTombstoneKey(slice), 2 + index));
-            }
-
-            assertThat(large.await(large.startRead(EngineFixture.createFullRead(KEY)))
-                            .oversizeBytes())
-                    .as("size of the refused result")
-                    .isZero();
+    /** Each delete ends before all earlier ones, so none supersedes another. Together they exceed the largest result. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readsKeyUnderManyUnrepairedRangeTombstones(boolean isReversed) {
+        var large = new EngineFixture(1, EngineFixture.createManualFlushSettings());
+        int deleteCount = 1_100;
+        var expectedTimes = new long[deleteCount + 1];
+        Arrays.fill(expectedTimes, Atoms.NO_DELETION);
+        for (int index = 0; index < deleteCount; index++) {
+            byte[] bound = Arrays.copyOf(createLongKey(isReversed ? index : deleteCount - index), 62_000);
+            var slice =
+                    isReversed ? new RowSlice(bound, RowSlice.ALL.end()) : new RowSlice(RowSlice.ALL.start(), bound);
+            // Equal timestamps must not supersede each other.
+            int timestamp = 2 + index / 2;
+            large.write(TestMutations.createDelete(KEY, RowKeys.createRangeTombstoneKey(slice), timestamp));
+            Arrays.fill(
+                    expectedTimes,
+                    isReversed ? index + 1 : 0,
+                    isReversed ? deleteCount + 1 : deleteCount - index + 1,
+                    timestamp);
         }
+        var command = new ReadCommand(KEY, List.of(RowSlice.ALL), isReversed, Integer.MAX_VALUE, 0);
+
+        assertThat(readDeletionTimes(large, command, deleteCount + 1)).isEqualTo(expectedTimes);
     }
 
     /** Returns, for each {@link #createLongKey} below rowCount, the deletion that the result which covers it shows. */

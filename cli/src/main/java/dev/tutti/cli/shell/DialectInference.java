@@ -67,9 +67,12 @@ final class DialectInference {
         List<CsvDialect> candidates = listCandidates(copy, file);
         List<ColumnMetadata> columns =
                 copy.hasHeader() || copy.hasColumnList() ? copy.columns() : ColumnOrder.inferColumns(copy, candidates);
-        CsvDialect dialect = candidates.size() == 1
-                ? candidates.getFirst()
-                : new DialectInference(copy.withLayout(columns, copy.dialect()), file).chooseDialect(candidates);
+        List<CsvDialect> distinct = candidates.contains(RFC4180) && candidates.size() > 1
+                ? DialectTraits.scanFile(copy, file).removeRedundantDialects(candidates)
+                : candidates;
+        CsvDialect dialect = distinct.size() == 1
+                ? distinct.getFirst()
+                : new DialectInference(copy.withLayout(columns, copy.dialect()), file).chooseDialect(distinct);
         return copy.withLayout(columns, Optional.of(dialect));
     }
 

@@ -13,6 +13,11 @@ final class FormulaEscaping {
         return FORMULA.matcher(text).lookingAt() ? "'" + text : text;
     }
 
+    /** Returns whether an apostrophe before character can be an escape. */
+    static boolean canFollowEscape(char character) {
+        return FORMULA.matcher(String.valueOf(character)).matches();
+    }
+
     static String unescapeText(String text) {
         return text.startsWith("'") && FORMULA.matcher(text).lookingAt() ? text.substring(1) : text;
     }

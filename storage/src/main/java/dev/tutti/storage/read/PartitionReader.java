@@ -253,7 +253,7 @@ final class PartitionReader {
         return builder.finish();
     }
 
-    /** Reads the first rows of a partition whose range tombstones do not fit the memory, by passing its header twice. */
+    /** Reads the first rows of a partition whose range tombstones do not fit the memory, by passing its header several times. */
     private ReadResult readWithoutKeepingOmittedRanges(ReadCommand command) {
         var keys = new ArrayList<byte[]>();
         var window = new TombstoneWindow(command, collectRowKeys(command, keys));
@@ -263,6 +263,14 @@ final class PartitionReader {
                 deletions.addTombstone(RowKeys.decodeRangeTombstone(rows.getRow()), atom.timestamp());
             } else if (isRangeTombstoneInSlices(rows.getRow(), command)) {
                 window.addTombstone(RowKeys.decodeRangeTombstone(rows.getRow()), atom.timestamp());
+            }
+        }
+        if (window.needsTombstoneEnds()) {
+            for (beginHeader(null); nextRow(); ) {
+                if (!DeletionSummary.isOmittedRangeTombstone(rows.getRow(), atom, command)
+                        && isRangeTombstoneInSlices(rows.getRow(), command)) {
+                    window.addTombstoneEnd(RowKeys.decodeRangeTombstone(rows.getRow()), atom.timestamp());
+                }
             }
         }
         byte[] boundary = window.getBoundary();
