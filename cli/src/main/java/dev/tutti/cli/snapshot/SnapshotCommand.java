@@ -15,8 +15,8 @@ import dev.tutti.server.backup.BucketIndex;
 import dev.tutti.server.backup.BucketLease;
 import dev.tutti.server.backup.BucketRepository;
 import dev.tutti.server.backup.BucketTarget;
-import dev.tutti.server.backup.RetentionPolicy;
 import dev.tutti.server.backup.SnapshotManifest;
+import dev.tutti.server.backup.SnapshotRetention;
 import dev.tutti.server.backup.SnapshotRun;
 import dev.tutti.server.backup.SnapshotTarget;
 import java.io.IOException;
@@ -76,7 +76,7 @@ public final class SnapshotCommand extends TransferCommand {
     @Override
     protected void run(AdminClient client, PrintWriter output) throws IOException, InterruptedException {
         BucketLocation bucket = directory.findBucket();
-        RetentionPolicy retention = createRetention(bucket);
+        SnapshotRetention retention = createRetention(bucket);
         SnapshotMetricsFile metricsFile = metricsPath == null ? null : new SnapshotMetricsFile(metricsPath);
         Instant startTime = Instant.now();
         try (var nodes = new NodeClients(this::createClient)) {
@@ -97,7 +97,7 @@ public final class SnapshotCommand extends TransferCommand {
     /** @param source as it was after startTime */
     private record Job(NodeClients nodes, ClusterStatus status, Source source, Instant startTime, PrintWriter output) {}
 
-    private RetentionPolicy createRetention(@Nullable BucketLocation bucket) {
+    private SnapshotRetention createRetention(@Nullable BucketLocation bucket) {
         if (bucket == null) {
             LocationOptions.requireBucketFor("--keep", keptCount != null);
         } else if (base != null) {
@@ -106,7 +106,7 @@ public final class SnapshotCommand extends TransferCommand {
         if (keptCount == null && keptDailyCount != 0) {
             throw new CommandException("--keep-daily needs --keep");
         }
-        return keptCount == null ? RetentionPolicy.KEEP_ALL : new RetentionPolicy(keptCount, keptDailyCount);
+        return keptCount == null ? SnapshotRetention.KEEP_ALL : new SnapshotRetention(keptCount, keptDailyCount);
     }
 
     private SnapshotManifest saveToDirectory(Job job) throws IOException {
@@ -137,7 +137,7 @@ public final class SnapshotCommand extends TransferCommand {
         }
     }
 
-    private SnapshotManifest saveToBucket(Job job, BucketLocation bucket, RetentionPolicy retention)
+    private SnapshotManifest saveToBucket(Job job, BucketLocation bucket, SnapshotRetention retention)
             throws IOException, InterruptedException {
         requireBucketSupport(job.status());
         SnapshotManifest manifest = createManifest(job);

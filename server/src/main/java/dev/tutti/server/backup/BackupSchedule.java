@@ -155,7 +155,7 @@ public final class BackupSchedule implements AutoCloseable {
                     .sorted(Comparator.comparing(address -> !address.equals(localAddress)))
                     .toList();
             var policy = new BucketTarget.Policy(
-                    new RetentionPolicy(settings.keep(), settings.keepDaily()), settings.verifyPeriod());
+                    new SnapshotRetention(settings.keep(), settings.keepDaily()), settings.verifyPeriod());
             var target = new BucketTarget(
                     lease, nodes, members.stream().map(NodeInfo::address).toList(), policy, startTime);
             var run = new SnapshotRun(

@@ -67,7 +67,7 @@ public record BucketIndex(
         return new BucketIndex(subject, lastNumber, lastAttemptMillis, newLease, snapshots);
     }
 
-    BucketIndex addSnapshot(Listing listing, RetentionPolicy retention) {
+    BucketIndex addSnapshot(Listing listing, SnapshotRetention retention) {
         return withSnapshots(retention.selectKept(
                 Stream.concat(snapshots.stream(), Stream.of(listing)).toList()));
     }

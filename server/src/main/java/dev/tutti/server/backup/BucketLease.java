@@ -126,7 +126,7 @@ public final class BucketLease implements AutoCloseable {
     }
 
     /** Adds this attempt's snapshot and removes the expired ones, in one write. Returns the new index. */
-    BucketIndex commit(Listing listing, RetentionPolicy retention) throws IOException {
+    BucketIndex commit(Listing listing, SnapshotRetention retention) throws IOException {
         BucketIndex committed = repository.updateIndex(index ->
                 index.isLeasedTo(ownerId) && index.findSnapshot(getNumber()).isEmpty()
                         ? index.addSnapshot(listing, retention)

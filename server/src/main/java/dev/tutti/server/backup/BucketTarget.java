@@ -39,7 +39,7 @@ public final class BucketTarget implements SnapshotTarget {
      * @param verifyPeriod each shared file is read back once per period, and whenever its entity tag has changed; zero
      *     reads back all of them
      */
-    public record Policy(RetentionPolicy retention, Duration verifyPeriod) {}
+    public record Policy(SnapshotRetention retention, Duration verifyPeriod) {}
 
     private final BucketLease lease;
     private final BucketRepository repository;

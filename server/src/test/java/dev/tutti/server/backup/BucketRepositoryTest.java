@@ -36,7 +36,7 @@ class BucketRepositoryTest {
     private static final Subject SUBJECT = new Subject("cluster", List.of(), true);
     private static final List<String> ADDRESSES = List.of("a", "b", "c");
     private static final Duration VERIFY_PERIOD = Duration.ofDays(1);
-    private static final RetentionPolicy KEEP_ONE = new RetentionPolicy(1, 0);
+    private static final SnapshotRetention KEEP_ONE = new SnapshotRetention(1, 0);
 
     private final SimulatedObjectStore store = new SimulatedObjectStore();
     private final BucketRepository repository = new BucketRepository(new BucketLocation("bucket", "", null), store);
@@ -103,7 +103,7 @@ class BucketRepositoryTest {
         now = now.plus(Duration.ofHours(random.nextInt(12)));
         attemptDepth++;
         try {
-            long number = takeSnapshot(filesByAddress, new RetentionPolicy(1 + random.nextInt(3), random.nextInt(3)));
+            long number = takeSnapshot(filesByAddress, new SnapshotRetention(1 + random.nextInt(3), random.nextInt(3)));
             if (random.nextInt(30) == 0) {
                 repository.setPinned(number, true);
             }
@@ -164,7 +164,7 @@ class BucketRepositoryTest {
     @Test
     void keepsLatestDailyAndPinnedSnapshots() throws IOException {
         for (int number = 1; number <= 12; number++) {
-            takeSnapshot(Map.of(), new RetentionPolicy(2, 3));
+            takeSnapshot(Map.of(), new SnapshotRetention(2, 3));
             now = now.plus(Duration.ofHours(8));
             if (number == 2) {
                 repository.setPinned(number, true);
@@ -177,13 +177,13 @@ class BucketRepositoryTest {
 
     @Test
     void deletesNoFileOfASnapshotWhoseInventoryIsDamaged() throws IOException {
-        takeSnapshot(Map.of("a", List.of("1")), RetentionPolicy.KEEP_ALL);
-        takeSnapshot(Map.of("a", List.of("1")), RetentionPolicy.KEEP_ALL);
+        takeSnapshot(Map.of("a", List.of("1")), SnapshotRetention.KEEP_ALL);
+        takeSnapshot(Map.of("a", List.of("1")), SnapshotRetention.KEEP_ALL);
         store.write(
                 BucketKeys.getInventoryKey(2),
                 store.findContent(BucketKeys.getInventoryKey(1)).orElseThrow().bytes());
 
-        takeSnapshot(Map.of("a", List.of("1")), new RetentionPolicy(2, 0));
+        takeSnapshot(Map.of("a", List.of("1")), new SnapshotRetention(2, 0));
 
         assertKeptSnapshotsAreWhole();
         assertThat(uploadedNames).containsExactly("1", "1");
@@ -233,7 +233,8 @@ class BucketRepositoryTest {
     }
 
     /** Takes the lease even from an attempt that runs, as after its timeout. */
-    private long takeSnapshot(Map<String, List<String>> filesByAddress, RetentionPolicy retention) throws IOException {
+    private long takeSnapshot(Map<String, List<String>> filesByAddress, SnapshotRetention retention)
+            throws IOException {
         Instant startTime = now;
         try (BucketLease lease = BucketLease.tryAcquire(repository, repository.openIndex(SUBJECT))
                 .orElseThrow(() -> new SnapshotException("another attempt came first"))) {

@@ -13,10 +13,10 @@ import java.util.concurrent.TimeUnit;
  * @param latestCount the number of latest snapshots
  * @param dailyCount the number of latest UTC days with a snapshot whose last snapshot stays
  */
-public record RetentionPolicy(int latestCount, int dailyCount) {
-    public static final RetentionPolicy KEEP_ALL = new RetentionPolicy(Integer.MAX_VALUE, 0);
+public record SnapshotRetention(int latestCount, int dailyCount) {
+    public static final SnapshotRetention KEEP_ALL = new SnapshotRetention(Integer.MAX_VALUE, 0);
 
-    public RetentionPolicy {
+    public SnapshotRetention {
         if (latestCount < 1 || dailyCount < 0) {
             throw new IllegalArgumentException("retention must keep at least 1 latest snapshot and 0 daily ones, not "
                     + latestCount + " and " + dailyCount);
