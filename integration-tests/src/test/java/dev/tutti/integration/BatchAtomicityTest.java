@@ -23,10 +23,10 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Kills nodes while they coordinate logged batches of the Java driver, and checks that each batch ends whole or absent. */
+/** Takes a snapshot and kills nodes while they coordinate logged batches of the Java driver, and checks that each batch ends whole or absent. */
 class BatchAtomicityTest {
-    private static final List<String> TABLES = List.of("test.tracks", "test.indexes");
-    private static final int CLIENT_COUNT = 8;
+    private static final List<String> TABLES = List.of("tracks", "indexes");
+    private static final int CLIENT_COUNT = 4;
     private static final int BATCHES_PER_STEP = 30;
 
     /** More than a coordinator sends at once, so that a kill finds batches that it has sent in part. */
@@ -44,15 +44,17 @@ class BatchAtomicityTest {
         try (var cluster = TestCluster.start("batches", 3);
                 var executor = Executors.newVirtualThreadPerTaskExecutor()) {
             var _ = new KeyValueTable(cluster);
+            String location = "--directory=" + cluster.getDirectory().resolve("snapshot");
             try (CqlSession session = cluster.connectWithDefaults()) {
                 List<PreparedStatement> inserts = TABLES.stream()
-                        .map(table -> createTable(session, table))
+                        .map(table -> createTable(session, "test." + table))
                         .toList();
                 List<CompletableFuture<Void>> clients = IntStream.range(0, CLIENT_COUNT)
                         .mapToObj(_ -> CompletableFuture.runAsync(() -> runClient(session, inserts), executor))
                         .toList();
                 try {
                     waitForBatches();
+                    cluster.runCommand(1, "snapshot", location).assertSuccess("on 3 nodes");
                     cluster.killNodes(1);
                     waitForBatches();
                     cluster.killNodes(2, 3);
@@ -66,7 +68,12 @@ class BatchAtomicityTest {
             try (CqlSession session = cluster.connectWithDefaults()) {
                 TestCluster.awaitCondition("every batch is whole or absent")
                         .ignoreExceptionsInstanceOf(DriverException.class)
-                        .untilAsserted(() -> checkBatches(session));
+                        .untilAsserted(() -> assertThat(readWholeBatches(session, "test"))
+                                .containsAll(acknowledgedIds)
+                                .noneMatch(refusedIds::contains));
+                cluster.runCommand(1, "restore", location, "--rename=test=restored")
+                        .assertSuccess("Restored");
+                assertThat(readWholeBatches(session, "restored")).hasSizeGreaterThanOrEqualTo(BATCHES_PER_STEP);
             }
             cluster.assertConvergence();
         }
@@ -103,14 +110,14 @@ class BatchAtomicityTest {
         }
     }
 
-    private void checkBatches(CqlSession session) {
+    private static Set<Integer> readWholeBatches(CqlSession session, String keyspace) {
         var rowCountsById = new HashMap<Integer, Integer>();
         for (String table : TABLES) {
-            session.execute(SimpleStatement.newInstance("SELECT id FROM " + table)
+            session.execute(SimpleStatement.newInstance("SELECT id FROM " + keyspace + "." + table)
                             .setConsistencyLevel(ConsistencyLevel.ALL))
                     .forEach(row -> rowCountsById.merge(row.getInt(0), 1, Integer::sum));
         }
         assertThat(rowCountsById.values()).containsOnly(PARTITION_COUNT);
-        assertThat(rowCountsById.keySet()).containsAll(acknowledgedIds).noneMatch(refusedIds::contains);
+        return rowCountsById.keySet();
     }
 }

@@ -26,6 +26,7 @@ import dev.tutti.replication.scheduler.BackgroundController;
 import dev.tutti.replication.scheduler.PacedScheduler;
 import dev.tutti.replication.snapshot.DeletionMigrator;
 import dev.tutti.replication.snapshot.RestoreService;
+import dev.tutti.replication.snapshot.SnapshotBatches;
 import dev.tutti.replication.snapshot.SnapshotService;
 import dev.tutti.replication.verify.ClusterVerifier;
 import dev.tutti.replication.verify.VerifyReport;
@@ -52,6 +53,7 @@ public final class DataNode {
     private final List<DataService> dataServices;
     private final List<BatchReplayer> batchReplayers;
     private final SnapshotService snapshots;
+    private final SnapshotBatches snapshotBatches;
     private final RestoreService restores;
 
     private DataNode(NodeEnvironment environment, Rpc controlRpc, ClusterMember cluster, List<DataShard> shards) {
@@ -80,6 +82,8 @@ public final class DataNode {
                 environment.objectStores(),
                 environment.dataDirectory().resolve("snapshots"));
         snapshots.start(controlLoop);
+        snapshotBatches = new SnapshotBatches(
+                cluster, contexts.getFirst().loop(), routers.getFirst().getBatches());
         DeletionMigrator.start(cluster, controlLoop);
         cluster.setHeldRangeSource(this::listHeldRanges);
         HandoverReceiver.register(controlRpc, contexts.getFirst(), dataServices.getFirst());
@@ -230,6 +234,10 @@ public final class DataNode {
 
     public SnapshotService getSnapshots() {
         return snapshots;
+    }
+
+    public SnapshotBatches getSnapshotBatches() {
+        return snapshotBatches;
     }
 
     public RestoreService getRestores() {

@@ -199,6 +199,10 @@ final class StatementCases extends CaseGroup {
                         "batch-partitions",
                         key -> createBatch(BatchType.UNLOGGED, 10, index -> bindInsert("writes", key + index, 0)),
                         1),
+                write(
+                        "batch-logged",
+                        key -> createBatch(BatchType.LOGGED, 10, index -> bindInsert("writes", key + index, 0)),
+                        1),
                 write("delete-row", key -> bind("DELETE FROM $writes WHERE k = ? AND c = 0", key), 0),
                 write("delete-range", key -> bind("DELETE FROM $writes WHERE k = ? AND c >= 0 AND c < 10", key), 0),
                 write("delete-partition", key -> bind("DELETE FROM $writes WHERE k = ?", key), 0));

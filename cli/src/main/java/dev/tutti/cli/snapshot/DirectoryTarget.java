@@ -9,6 +9,7 @@ import dev.tutti.replication.snapshot.SnapshotProtocol.CopyRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Part;
 import dev.tutti.server.api.AdminEndpoint;
 import dev.tutti.server.backup.NodeCaller;
+import dev.tutti.server.backup.SavedBatches;
 import dev.tutti.server.backup.SnapshotManifest;
 import dev.tutti.server.backup.SnapshotRun;
 import dev.tutti.server.backup.SnapshotTarget;
@@ -64,6 +65,12 @@ record DirectoryTarget(
     }
 
     @Override
+    public String saveBatchPage(String name, byte[] content) throws IOException {
+        new DiskFileSystem().replaceAtomically(directory.getPart(name), content);
+        return name;
+    }
+
+    @Override
     public void recordProgress(SnapshotManifest manifest) throws IOException {
         manifest.writeDurably(directory.getIncompleteManifest());
     }
@@ -74,8 +81,11 @@ record DirectoryTarget(
         // Dropped parts have left these.
         deleteOthers(
                 directory.getFileDirectory(), manifest.parts().stream().flatMap(part -> part.fileNames().stream()));
-        deleteOthers(directory.getPartDirectory(), manifest.parts().stream().map(Part::name));
+        deleteOthers(directory.getPartDirectory(), manifest.listPartNames().stream());
         requireAllFiles(manifest);
+        for (SavedBatches.Page page : manifest.listBatchPages()) {
+            var _ = page.readMutations(new DiskFileSystem(), directory);
+        }
         Files.move(directory.getIncompleteManifest(), directory.getManifest(), StandardCopyOption.ATOMIC_MOVE);
         new DiskFileSystem().syncDirectory(directory.root());
     }

@@ -1,5 +1,7 @@
 package dev.tutti.cli.snapshot;
 
+import dev.tutti.core.runtime.FileSystem;
+import dev.tutti.replication.snapshot.SnapshotBatches;
 import dev.tutti.replication.snapshot.SnapshotProtocol.ImportProgress;
 import dev.tutti.replication.snapshot.SnapshotProtocol.PageImportRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Part;
@@ -7,12 +9,15 @@ import dev.tutti.replication.snapshot.SnapshotProtocol.PartImportRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.RestoreProgress;
 import dev.tutti.replication.snapshot.SnapshotProtocol.RestoreTarget;
 import dev.tutti.server.api.AdminEndpoint;
+import dev.tutti.server.backup.SavedBatches;
 import dev.tutti.server.backup.SnapshotManifest;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 
 /** A piece of one table's restore, which any node can do. */
 sealed interface ImportTask {
@@ -30,7 +35,7 @@ sealed interface ImportTask {
     boolean isRestored(int restoredRangeCount);
 
     /** Returns the number of rows. */
-    long run(LocationOptions directory, Caller caller);
+    long run(LocationOptions directory, Caller caller) throws IOException;
 
     /** Some ranges of a part. */
     record OfPart(RestoreTarget target, int firstRange, String partName, BitSet ranges) implements ImportTask {
@@ -83,6 +88,31 @@ sealed interface ImportTask {
                 afterKey = step.lastKey();
             } while (afterKey != null);
             return rowCount;
+        }
+    }
+
+    /** A page of the logged batches that the parts may hold in part. These precede a table's other tasks. */
+    record OfBatches(RestoreTarget target, SavedBatches.Page page, FileSystem fileSystem, LongUnaryOperator getFloor)
+            implements ImportTask {
+        @Override
+        public int firstRange() {
+            return 0;
+        }
+
+        @Override
+        public boolean isRestored(int restoredRangeCount) {
+            return restoredRangeCount > 0;
+        }
+
+        /** The rows are not counted, since the parts have most of them too. */
+        @Override
+        public long run(LocationOptions directory, Caller caller) throws IOException {
+            byte[] mutations = SnapshotBatches.selectMutations(
+                    page.readMutations(fileSystem, directory.getDirectory()),
+                    target.table().id(),
+                    getFloor);
+            var _ = caller.call(AdminEndpoint.IMPORT_PAGE, new PageImportRequest(target, mutations));
+            return 0;
         }
     }
 

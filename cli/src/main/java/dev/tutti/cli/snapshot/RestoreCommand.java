@@ -32,6 +32,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -182,13 +184,23 @@ public final class RestoreCommand extends TransferCommand {
                                     .map(Role::name)
                                     .toList() + ".");
         }
+        var floors = new PartFloors(fileSystem, directory.getDirectory(), manifest.parts());
+        int rangeCount = manifest.source().rangeCount();
         return new Snapshot(
                 manifest.id(),
                 manifest.startTime(),
-                PartFloors.raiseTimestampFloors(
-                        manifest.source().catalog(), fileSystem, directory.getDirectory(), manifest.parts()),
-                manifest.source().rangeCount(),
-                (source, target) -> ImportTask.OfPart.list(manifest, source.keyspace(), target, minTaskCount));
+                floors.raiseTimestampFloors(manifest.source().catalog()),
+                rangeCount,
+                (source, target) -> {
+                    LongUnaryOperator getFloor = floors.indexByToken(source, rangeCount);
+                    Stream<ImportTask> batches = manifest.listBatchPages().stream()
+                            .filter(page -> page.tableIds().contains(source.id()))
+                            .map(page -> new ImportTask.OfBatches(target, page, fileSystem, getFloor));
+                    return Stream.concat(
+                                    batches,
+                                    ImportTask.OfPart.list(manifest, source.keyspace(), target, minTaskCount).stream())
+                            .toList();
+                });
     }
 
     private Catalog adaptCatalog(Catalog catalog) {

@@ -208,10 +208,7 @@ public final class SnapshotCommand extends TransferCommand {
     private SnapshotManifest createManifest(Job job) {
         Source source = job.source();
         return SnapshotManifest.createEmpty(
-                job.startTime(),
-                listRequestedKeyspaces(),
-                savesAllRoles(),
-                new Source(source.clusterId(), source.rangeCount(), selectCatalog(source)));
+                job.startTime(), listRequestedKeyspaces(), savesAllRoles(), source.withCatalog(selectCatalog(source)));
     }
 
     private SnapshotManifest continueSnapshot(SnapshotDirectory target, Source source, PrintWriter output)

@@ -84,7 +84,8 @@ class SnapshotManifestTest {
                 "2020-01-01T00:00:00Z",
                 List.of("music"),
                 true,
-                new Source("cluster", 8, new Catalog(List.of(table), List.of(keyspace), List.of())),
-                List.of(part));
+                new Source("cluster", 8, new Catalog(List.of(table), List.of(keyspace), List.of()), false),
+                List.of(part),
+                null);
     }
 }

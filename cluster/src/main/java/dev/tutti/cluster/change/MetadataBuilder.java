@@ -1,5 +1,6 @@
 package dev.tutti.cluster.change;
 
+import dev.tutti.cluster.metadata.BatchRetention;
 import dev.tutti.cluster.metadata.ChangeIntent;
 import dev.tutti.cluster.metadata.ClusterIdentity;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
@@ -48,6 +49,7 @@ final class MetadataBuilder {
     final List<PendingChange> pendingChanges;
     final List<Truncation> recentTruncations;
     final List<ChangeIntent> intents;
+    final List<BatchRetention> batchRetentions;
     MemberHistory history;
     List<StatementRecord> statementRecords;
     List<Integer> acceptorIds;
@@ -75,6 +77,7 @@ final class MetadataBuilder {
         pendingChanges = new ArrayList<>(base.schema().pendingChanges());
         recentTruncations = new ArrayList<>(base.schema().recentTruncations());
         intents = new ArrayList<>(base.schema().intents());
+        batchRetentions = new ArrayList<>(base.schema().batchRetentions());
         history = Objects.requireNonNullElse(base.history(), MemberHistory.EMPTY);
         statementRecords = base.schema().statementRecords();
         acceptorIds = base.topology().acceptorIds();
@@ -149,7 +152,8 @@ final class MetadataBuilder {
                         List.copyOf(pendingChanges),
                         List.copyOf(recentTruncations),
                         List.copyOf(intents),
-                        statementRecords),
+                        statementRecords,
+                        List.copyOf(batchRetentions)),
                 List.copyOf(roles.values()),
                 history.equals(MemberHistory.EMPTY) ? null : history);
     }

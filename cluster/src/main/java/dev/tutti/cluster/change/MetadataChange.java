@@ -32,6 +32,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
     @JsonSubTypes.Type(RoleChange.RevokePermissions.class),
     @JsonSubTypes.Type(ConfirmEpochApplied.class),
     @JsonSubTypes.Type(RecordStatement.class),
+    @JsonSubTypes.Type(RetainBatches.class),
     @JsonSubTypes.Type(IntentChange.BeginIntent.class),
     @JsonSubTypes.Type(IntentChange.EndIntent.class),
     @JsonSubTypes.Type(RingChange.Join.class),
@@ -53,4 +54,10 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
     @JsonSubTypes.Type(RingChange.RefreshAcceptors.class)
 })
 public sealed interface MetadataChange
-        permits SchemaChange, RoleChange, RingChange, ConfirmEpochApplied, IntentChange, RecordStatement {}
+        permits SchemaChange,
+                RoleChange,
+                RingChange,
+                ConfirmEpochApplied,
+                IntentChange,
+                RecordStatement,
+                RetainBatches {}

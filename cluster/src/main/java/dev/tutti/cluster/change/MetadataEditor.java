@@ -35,7 +35,9 @@ public final class MetadataEditor {
                 identity,
                 0,
                 new Topology(List.of(), 1, List.of(), ring, ring),
-                new Schema(List.of(), List.of(), List.of(), 1, 1, 0, List.of(), List.of(), List.of(), List.of()),
+                new Schema(
+                        List.of(), List.of(), List.of(), 1, 1, 0, List.of(), List.of(), List.of(), List.of(),
+                        List.of()),
                 List.of(),
                 null);
         return apply(new ClusterMetadata(empty), new RingChange.Join(founder), identity.foundingMicros());
@@ -148,6 +150,7 @@ public final class MetadataEditor {
             case SchemaChange schemaChange -> new SchemaEditor(builder).apply(schemaChange);
             case RoleChange roleChange -> new RoleEditor(builder).apply(roleChange);
             case RingChange ringChange -> new MembershipEditor(builder).apply(ringChange);
+            case RetainBatches retention -> retention.applyTo(builder);
             case RecordStatement(var records) -> StatementRecordEditor.addRecords(builder, records);
             case IntentChange.BeginIntent(var id, var ownerId, var paths) ->
                 builder.intents.add(new ChangeIntent(id, ownerId, paths, builder.epoch));

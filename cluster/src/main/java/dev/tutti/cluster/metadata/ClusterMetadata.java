@@ -229,6 +229,18 @@ public final class ClusterMetadata {
                 && getRoles().equals(other.getRoles());
     }
 
+    /** Returns them ascending by epoch. */
+    public List<BatchRetention> getBatchRetentions() {
+        return snapshot.schema().batchRetentions();
+    }
+
+    /** Returns the epoch of the latest {@link BatchRetention}, or 0. */
+    public long getBatchRetentionEpoch() {
+        return getBatchRetentions().isEmpty()
+                ? 0
+                : getBatchRetentions().getLast().epoch();
+    }
+
     public List<ChangeIntent> getIntents() {
         return snapshot.schema().intents();
     }

@@ -20,13 +20,15 @@ public record Schema(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<PendingChange> pendingChanges,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Truncation> recentTruncations,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ChangeIntent> intents,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<StatementRecord> statementRecords) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<StatementRecord> statementRecords,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<BatchRetention> batchRetentions) {
     public Schema {
         // Metadata from before user-defined types lacks this component.
         types = Objects.requireNonNullElse(types, List.of());
         pendingChanges = Objects.requireNonNullElse(pendingChanges, List.of());
         recentTruncations = Objects.requireNonNullElse(recentTruncations, List.of());
         intents = Objects.requireNonNullElse(intents, List.of());
+        batchRetentions = Objects.requireNonNullElse(batchRetentions, List.of());
         statementRecords = Objects.requireNonNullElse(statementRecords, List.of());
     }
 }

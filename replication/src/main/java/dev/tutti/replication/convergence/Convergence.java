@@ -43,6 +43,7 @@ import dev.tutti.storage.StorageEngine;
 import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -329,13 +330,16 @@ public final class Convergence {
     /**
      * Returns this replica, and the fewest other current ones with which it intersects every majority. The result is empty
      * unless this shard and another hold the range. It allocates.
+     *
+     * @param avoidedPeers are chosen only after the other reachable and readable replicas
      */
-    public List<SyncedReplica> selectReadQuorum(int keyspaceId, int range) {
+    public List<SyncedReplica> selectReadQuorum(int keyspaceId, int range, Set<Endpoint> avoidedPeers) {
         RangeReplica replica = table.getReplica(keyspaceId, range);
         return replica == null || replica.getLinks().isEmpty()
                 ? List.of()
                 : SyncedReplica.selectReadQuorum(
                         replica,
+                        avoidedPeers,
                         context.rpc().getLocalEndpoint(),
                         context.cluster().getLocalNodeId(),
                         closedTimestampPublisher.getClosedTimestamp());

@@ -7,6 +7,7 @@ import dev.tutti.replication.convergence.state.ReplicaLink;
 import dev.tutti.replication.convergence.state.SourceFlags;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -30,18 +31,24 @@ public record SyncedReplica(Endpoint endpoint, long syncedHlcTime, ImportCheck i
         }
     }
 
-    private static final Comparator<ReplicaLink> PREFERENCE_ORDER = Comparator.comparing(
-                    (ReplicaLink link) -> link.peer.isReachable())
-            .thenComparing(link -> link.isReportedAs(SourceFlags.READABLE))
-            .thenComparingLong(ReplicaLink::getProgressHlcTime)
-            .reversed();
+    private static Comparator<ReplicaLink> createPreferenceOrder(Set<Endpoint> avoidedPeers) {
+        return Comparator.comparing((ReplicaLink link) -> link.peer.isReachable())
+                .thenComparing(link -> link.isReportedAs(SourceFlags.READABLE))
+                .thenComparing(link -> !avoidedPeers.contains(link.peer.endpoint))
+                .thenComparingLong(ReplicaLink::getProgressHlcTime)
+                .reversed();
+    }
 
     /** See {@link Convergence#selectReadQuorum}. */
     static List<SyncedReplica> selectReadQuorum(
-            RangeReplica replica, Endpoint localEndpoint, int localNodeId, long closedTimestamp) {
+            RangeReplica replica,
+            Set<Endpoint> avoidedPeers,
+            Endpoint localEndpoint,
+            int localNodeId,
+            long closedTimestamp) {
         List<ReplicaLink> links = replica.getLinks().stream()
                 .filter(link -> replica.getReplicaSet().isCurrent(link.peer.nodeId))
-                .sorted(PREFERENCE_ORDER)
+                .sorted(createPreferenceOrder(avoidedPeers))
                 .limit(replica.getReplicaSet().getIntersectionCount() - 1L)
                 .toList();
         long completeHlcTime = replica.getCompleteHlcTime();

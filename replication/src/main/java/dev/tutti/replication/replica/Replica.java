@@ -121,7 +121,8 @@ public final class Replica {
 
     /**
      * Returns the table, or responds and returns null unless the coordinator knew this shard's versions of the replica
-     * set, the table and the roles, and any change of the latter two that this node could not store.
+     * set, the table and the roles, and any change of the latter two that this node could not store. A coordinator must
+     * also know that a snapshot needs its batches.
      */
     private @Nullable TableMetadata checkFence(Fence fence, PartitionKey key, int range, ReplicaResponder responder) {
         ClusterMetadata metadata = shard.metadata().get();
@@ -134,6 +135,7 @@ public final class Replica {
                                 && !eligibility.refusesCoordinator(
                                         metadata.getReplicaSet(table.keyspaceId(), range), fence.epoch())
                                 && table.modificationEpoch() <= fence.epoch()
+                                && metadata.getBatchRetentionEpoch() <= fence.epoch()
                                 && shard.metadata().getRolesEpoch() <= fence.epoch()))) {
             return table;
         }

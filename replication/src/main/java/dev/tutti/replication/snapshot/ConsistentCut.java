@@ -26,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -43,8 +44,16 @@ final class ConsistentCut {
     private final TransferContext transfer;
     private final long cutId;
 
+    /** Those that have failed to begin this cut or an earlier one of its capture. */
+    private final Set<Endpoint> failedParticipants;
+
     /** Call it before the flush whose files are linked, so that those have what the scopes leave out. */
-    ConsistentCut(ShardContext shard, List<KeyspaceRanges> selection, List<Table> snapshotTables) {
+    ConsistentCut(
+            ShardContext shard,
+            List<KeyspaceRanges> selection,
+            List<Table> snapshotTables,
+            Set<Endpoint> failedParticipants) {
+        this.failedParticipants = failedParticipants;
         this.shard = shard;
         this.selection = selection;
         metadata = shard.metadata().refresh();
@@ -66,7 +75,7 @@ final class ConsistentCut {
                 SnapshotPlanner.requireKeyspace(metadata, selected.keyspace()).id();
         var replicasByParticipant = new LinkedHashMap<Endpoint, Map<Integer, SyncedReplica>>();
         for (int range : BitSet.valueOf(selected.rangeBits()).stream().toArray()) {
-            for (SyncedReplica replica : shard.convergence().selectReadQuorum(keyspaceId, range)) {
+            for (SyncedReplica replica : shard.convergence().selectReadQuorum(keyspaceId, range, failedParticipants)) {
                 replicasByParticipant
                         .computeIfAbsent(replica.endpoint(), _ -> new LinkedHashMap<>())
                         .put(range, replica);
@@ -107,10 +116,18 @@ final class ConsistentCut {
     }
 
     private CompletableFuture<Void> beginCut(Endpoint participant, long timeoutNanos) {
-        var request =
-                new BeginRequest(cutId, Objects.requireNonNull(scopesByParticipant.get(participant)), timeoutNanos);
+        var request = new BeginRequest(
+                cutId,
+                Objects.requireNonNull(scopesByParticipant.get(participant)),
+                timeoutNanos,
+                metadata.getBatchRetentionEpoch());
         return shard.rpc()
                 .call(participant, CutProtocol.BEGIN, request, timeoutNanos)
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        failedParticipants.add(participant);
+                    }
+                })
                 .thenAccept(response -> requestPulls(participant, request, response));
     }
 

@@ -58,6 +58,9 @@ public final class CutParticipant {
 
     private BeginResponse beginCut(BeginRequest request) {
         long cutId = request.cutId();
+        if (shard.metadata().refresh().getEpoch() < request.minEpoch()) {
+            throw new SnapshotException("a replica lacks epoch=" + request.minEpoch());
+        }
         if (!viewsByCutId.containsKey(cutId)) {
             List<TransferScope> scopes =
                     request.scopes().stream().map(this::chooseScope).toList();

@@ -17,7 +17,8 @@ final class CutProtocol {
      */
     record BeginResponse(List<byte[]> loweredRangeBits) {}
 
-    record BeginRequest(long cutId, List<KeyspaceScope> scopes, long suspensionTimeoutNanos) {}
+    /** @param minEpoch a participant needs it, in order to refuse the coordinators that do not retain their batches */
+    record BeginRequest(long cutId, List<KeyspaceScope> scopes, long suspensionTimeoutNanos, long minEpoch) {}
 
     record OpenRequest(long cutId, int scopeIndex) {}
 

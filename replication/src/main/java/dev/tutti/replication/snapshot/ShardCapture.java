@@ -4,6 +4,7 @@ import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.memory.MemoryPool;
 import dev.tutti.core.runtime.BackgroundScheduler.JobKind;
+import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.core.runtime.WorkClass;
@@ -20,7 +21,9 @@ import dev.tutti.storage.snapshot.ViewFileWriter;
 import java.io.Closeable;
 import java.nio.file.NoSuchFileException;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -52,6 +55,7 @@ final class ShardCapture {
     private final List<KeyspaceRanges> selection;
     private final String partName;
     private final long rebuiltRangeCount;
+    private final Set<Endpoint> failedParticipants = new HashSet<>();
     private List<ScanRequest> scans = List.of();
 
     /** @param selection ranges of this shard */
@@ -96,7 +100,7 @@ final class ShardCapture {
     }
 
     private CompletableFuture<SavedView> captureConsistentView(int attemptCount) {
-        var cut = new ConsistentCut(shard, selection, request.tables());
+        var cut = new ConsistentCut(shard, selection, request.tables(), failedParticipants);
         long timeoutNanos = Math.min(attemptCount * SUSPENSION_TIMEOUT_STEP_NANOS, MAX_SUSPENSION_TIMEOUT_NANOS);
         return shard.storageMaintenance().flush().thenCompose(_ -> linkFiles(1)).thenCompose(view -> {
             ViewFileWriter writer = createWriter(view);

@@ -1,5 +1,6 @@
 package dev.tutti.replication.snapshot;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tutti.cluster.metadata.ColumnMetadata;
 import dev.tutti.cluster.metadata.Replication;
@@ -67,7 +68,17 @@ public final class SnapshotProtocol {
     }
 
     /** @param clusterId and rangeCount are those of the cluster that has catalog */
-    public record Source(String clusterId, int rangeCount, Catalog catalog) {}
+    public record Source(
+            String clusterId,
+            int rangeCount,
+            Catalog catalog,
+
+            @JsonProperty(required = false) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+            boolean allowsLoggedBatches) {
+        public Source withCatalog(Catalog newCatalog) {
+            return new Source(clusterId, rangeCount, newCatalog, allowsLoggedBatches);
+        }
+    }
 
     /** Some ranges of a keyspace, as {@link java.util.BitSet#toByteArray}. */
     public record KeyspaceRanges(String keyspace, byte[] rangeBits) {}

@@ -8,6 +8,7 @@ import dev.tutti.cluster.metadata.RestoreState;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.metadata.TableOptions;
 import dev.tutti.cluster.metadata.TypeGraph;
+import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.runtime.BackgroundScheduler.JobKind;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.FileSystem;
@@ -135,7 +136,8 @@ public final class SnapshotService {
         return new Source(
                 metadata.getIdentity().id().toString(),
                 metadata.getRangeCount(),
-                new Catalog(tables, keyspaces, roles));
+                new Catalog(tables, keyspaces, roles),
+                metadata.isEnabled(ClusterFeature.LOGGED_BATCHES));
     }
 
     private static Table describeTable(

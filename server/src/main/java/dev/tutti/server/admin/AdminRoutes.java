@@ -13,6 +13,7 @@ import dev.tutti.core.runtime.Futures;
 import dev.tutti.replication.DataNode;
 import dev.tutti.replication.DiskOverride;
 import dev.tutti.replication.snapshot.RestoreService;
+import dev.tutti.replication.snapshot.SnapshotBatches;
 import dev.tutti.replication.snapshot.SnapshotService;
 import dev.tutti.replication.verify.VerifyReport;
 import dev.tutti.server.admin.HttpRoute.Access;
@@ -135,12 +136,19 @@ final class AdminRoutes {
 
     private List<HttpRoute> createSnapshotCommands() {
         Supplier<SnapshotService> snapshots = () -> target.getDataNode().getSnapshots();
+        Supplier<SnapshotBatches> batches = () -> target.getDataNode().getSnapshotBatches();
         Supplier<RestoreService> restores = () -> target.getDataNode().getRestores();
         return List.of(
                 HttpRoute.ofEndpoint(
                         AdminEndpoint.SNAPSHOT_SOURCE, _ -> snapshots.get().describeSource()),
                 HttpRoute.ofEndpoint(
                         AdminEndpoint.PLAN_SNAPSHOT, request -> snapshots.get().createPlan(request)),
+                HttpRoute.ofEndpoint(
+                        AdminEndpoint.RETAIN_BATCHES, request -> batches.get().retainBatches(request)),
+                HttpRoute.ofEndpoint(
+                        AdminEndpoint.EXPORT_BATCHES, request -> batches.get().exportBatches(request)),
+                createCommand(
+                        AdminEndpoint.RELEASE_BATCHES, request -> batches.get().releaseBatches(request)),
                 createLoggedRoute(
                         AdminEndpoint.CAPTURE_SNAPSHOT,
                         request -> snapshots.get().capture(request)),

@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * a refused request is discarded, so an unauthenticated client cannot make the node hold a large one.
  */
 final class HttpExchange extends SimpleChannelInboundHandler<HttpObject> {
-    /** A page of a restore is the largest body. */
-    static final int MAX_BODY_BYTES = 32 << 20;
+    /** Fits the largest logged batch of a restore, in Base64. */
+    static final int MAX_BODY_BYTES = 48 << 20;
 
     /** The time that a client has to send its request, and again to read the response. */
     private static final long TRANSFER_TIMEOUT_SECONDS = 15;

@@ -2,6 +2,10 @@ package dev.tutti.server.api;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tutti.cluster.OverrideReport;
+import dev.tutti.replication.snapshot.SnapshotBatches.ExportRequest;
+import dev.tutti.replication.snapshot.SnapshotBatches.ExportedPage;
+import dev.tutti.replication.snapshot.SnapshotBatches.Retention;
+import dev.tutti.replication.snapshot.SnapshotBatches.RetentionRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Capture;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CaptureRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CompletionRequest;
@@ -141,6 +145,12 @@ public record AdminEndpoint<Q, R>(String path, boolean isCommand, Class<Q> reque
             new AdminEndpoint<>("/api/snapshot/source", true, Empty.class, Source.class);
     public static final AdminEndpoint<PlanRequest, Plan> PLAN_SNAPSHOT =
             new AdminEndpoint<>("/api/snapshot/plan", true, PlanRequest.class, Plan.class);
+    public static final AdminEndpoint<RetentionRequest, Retention> RETAIN_BATCHES =
+            new AdminEndpoint<>("/api/snapshot/retain-batches", true, RetentionRequest.class, Retention.class);
+    public static final AdminEndpoint<ExportRequest, ExportedPage> EXPORT_BATCHES =
+            new AdminEndpoint<>("/api/snapshot/export-batches", true, ExportRequest.class, ExportedPage.class);
+    public static final AdminEndpoint<RetentionRequest, Empty> RELEASE_BATCHES =
+            new AdminEndpoint<>("/api/snapshot/release-batches", true, RetentionRequest.class, Empty.class);
     public static final AdminEndpoint<CaptureRequest, Capture> CAPTURE_SNAPSHOT =
             new AdminEndpoint<>("/api/snapshot/capture", true, CaptureRequest.class, Capture.class);
     public static final AdminEndpoint<CopyRequest, CopyProgress> COPY_SNAPSHOT =

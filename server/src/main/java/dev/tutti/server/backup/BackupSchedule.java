@@ -58,7 +58,7 @@ public final class BackupSchedule implements AutoCloseable {
     public BackupSchedule(BackupSettings settings, EventLoop controlLoop, DataNode node) {
         this.settings = settings;
         cluster = node.getCluster();
-        nodes = new RpcNodeCaller(controlLoop, node.getControlRpc(), node.getSnapshots());
+        nodes = new RpcNodeCaller(controlLoop, node.getControlRpc(), node.getSnapshots(), node.getSnapshotBatches());
         localAddress = node.getControlRpc().getLocalEndpoint().address();
         thread = settings.findBucket()
                 .map(bucket -> Thread.ofPlatform()

@@ -116,6 +116,14 @@ public final class BucketTarget implements SnapshotTarget {
                 part.sizeBytes());
     }
 
+    @Override
+    public String saveBatchPage(String name, byte[] content) throws IOException {
+        lease.requireNotLost();
+        String storedName = BucketKeys.addNumber(lease.getNumber(), name);
+        repository.store().writeAndReadBack(BucketKeys.PARTS + storedName, content);
+        return storedName;
+    }
+
     private StoredFile describeFile(String fileName) {
         String name = storedNamesByFileName.getOrDefault(fileName, BucketKeys.addNumber(lease.getNumber(), fileName));
         VerifiedFile verified = verifiedFiles.get(name);
@@ -167,7 +175,6 @@ public final class BucketTarget implements SnapshotTarget {
                                 part -> part.fileNames().stream()
                                         .map(name -> Objects.requireNonNull(verifiedFiles.get(name))),
                                 Collectors.toList()))));
-        return new Inventory(
-                lease.getNumber(), manifest.parts().stream().map(Part::name).toList(), filesByAddress);
+        return new Inventory(lease.getNumber(), manifest.listPartNames(), filesByAddress);
     }
 }

@@ -5,6 +5,7 @@ import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.core.runtime.Rpc;
 import dev.tutti.core.runtime.RpcMethod;
+import dev.tutti.replication.snapshot.SnapshotBatches;
 import dev.tutti.replication.snapshot.SnapshotService;
 import dev.tutti.server.api.AdminEndpoint;
 import dev.tutti.server.api.AdminException;
@@ -42,11 +43,16 @@ final class RpcNodeCaller implements NodeCaller {
     private final Set<String> runningCallIds = ConcurrentHashMap.newKeySet();
 
     /** Starts to answer other nodes. */
-    RpcNodeCaller(EventLoop controlLoop, Rpc rpc, SnapshotService snapshots) {
+    RpcNodeCaller(EventLoop controlLoop, Rpc rpc, SnapshotService snapshots, SnapshotBatches batches) {
         this.controlLoop = controlLoop;
         this.rpc = rpc;
         addHandler(AdminEndpoint.SNAPSHOT_SOURCE, _ -> snapshots.describeSource());
         addHandler(AdminEndpoint.PLAN_SNAPSHOT, snapshots::createPlan);
+        addHandler(AdminEndpoint.RETAIN_BATCHES, batches::retainBatches);
+        addHandler(AdminEndpoint.EXPORT_BATCHES, batches::exportBatches);
+        addHandler(
+                AdminEndpoint.RELEASE_BATCHES,
+                request -> batches.releaseBatches(request).thenApply(_ -> new AdminEndpoint.Empty()));
         addHandler(AdminEndpoint.CAPTURE_SNAPSHOT, snapshots::capture);
         addHandler(AdminEndpoint.UPLOAD_SNAPSHOT, snapshots::upload);
         controlLoop.execute(() -> {

@@ -1,5 +1,7 @@
 package dev.tutti.server.backup;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tutti.core.bytes.FormatVersion;
@@ -24,7 +26,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.UUID;
 import java.util.regex.Pattern;
-import java.util.zip.CRC32C;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The description of a snapshot. It gets its final name last, so a directory that has that name is complete.
@@ -33,6 +36,7 @@ import java.util.zip.CRC32C;
  * @param keyspaceNames the argument of --keyspace, sorted; empty if all keyspaces were requested
  * @param savesRoles whether all roles were requested, and not only those of keyspaceNames
  * @param parts have disjoint ranges
+ * @param batches null if the cluster refused logged batches
  */
 public record SnapshotManifest(
         int formatVersion,
@@ -41,7 +45,10 @@ public record SnapshotManifest(
         List<String> keyspaceNames,
         boolean savesRoles,
         Source source,
-        List<Part> parts) {
+        List<Part> parts,
+
+        @JsonProperty(required = false) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+        SavedBatches batches) {
     public static final int FORMAT_VERSION = FormatVersion.SNAPSHOT.getCurrent();
 
     private static final String PARTIAL_PREFIX = "manifest";
@@ -62,7 +69,8 @@ public record SnapshotManifest(
                 keyspaceNames,
                 savesRoles,
                 source,
-                List.of());
+                List.of(),
+                null);
     }
 
     public static int readFormatVersion(Path file) throws IOException {
@@ -124,28 +132,36 @@ public record SnapshotManifest(
     }
 
     private static long computeChecksum(ObjectNode content) {
-        var checksum = new CRC32C();
-        checksum.update(AdminJson.encode(content));
-        return checksum.getValue();
+        return SavedBatches.computeChecksum(AdminJson.encode(content));
     }
 
     SnapshotManifest withCatalog(Catalog catalog) {
         return new SnapshotManifest(
-                formatVersion,
-                id,
-                startTime,
-                keyspaceNames,
-                savesRoles,
-                new Source(source.clusterId(), source.rangeCount(), catalog),
-                parts);
+                formatVersion, id, startTime, keyspaceNames, savesRoles, source.withCatalog(catalog), parts, batches);
     }
 
     SnapshotManifest withId(String newId) {
-        return new SnapshotManifest(formatVersion, newId, startTime, keyspaceNames, savesRoles, source, parts);
+        return new SnapshotManifest(formatVersion, newId, startTime, keyspaceNames, savesRoles, source, parts, batches);
     }
 
     SnapshotManifest withParts(List<Part> newParts) {
-        return new SnapshotManifest(formatVersion, id, startTime, keyspaceNames, savesRoles, source, newParts);
+        return new SnapshotManifest(formatVersion, id, startTime, keyspaceNames, savesRoles, source, newParts, batches);
+    }
+
+    SnapshotManifest withBatches(@Nullable SavedBatches newBatches) {
+        return new SnapshotManifest(formatVersion, id, startTime, keyspaceNames, savesRoles, source, parts, newBatches);
+    }
+
+    public List<SavedBatches.Page> listBatchPages() {
+        return batches == null || batches.pages() == null ? List.of() : batches.pages();
+    }
+
+    /** Returns the names of the files that {@link SnapshotDirectory#getPart} locates. */
+    public List<String> listPartNames() {
+        return Stream.concat(
+                        parts.stream().map(Part::name),
+                        listBatchPages().stream().map(SavedBatches.Page::name))
+                .toList();
     }
 
     /** Returns the ranges that no part has, for each keyspace that has any. */

@@ -1,10 +1,14 @@
 package dev.tutti.server.backup;
 
+import dev.tutti.replication.snapshot.SnapshotBatches.ExportRequest;
+import dev.tutti.replication.snapshot.SnapshotBatches.ExportedPage;
+import dev.tutti.replication.snapshot.SnapshotBatches.RetentionRequest;
 import dev.tutti.replication.snapshot.SnapshotException;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Assignment;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CaptureRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Catalog;
 import dev.tutti.replication.snapshot.SnapshotProtocol.ConfirmedEpoch;
+import dev.tutti.replication.snapshot.SnapshotProtocol.Keyspace;
 import dev.tutti.replication.snapshot.SnapshotProtocol.KeyspaceRanges;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Part;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Plan;
@@ -18,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -27,6 +32,8 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Completes a snapshot: has the nodes capture the ranges that no part covers, and then copy their parts. A part that
@@ -48,6 +55,7 @@ public final class SnapshotRun {
         default void endCopy() {}
     }
 
+    private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotRun.class);
     private static final int MAX_FAILURES_PER_NODE = 2;
     private static final int MAX_COPY_ATTEMPT_COUNT = 3;
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
@@ -91,9 +99,7 @@ public final class SnapshotRun {
 
     public SnapshotManifest execute() throws IOException {
         do {
-            while (!manifest.listMissingRanges().isEmpty()) {
-                captureMissingRanges();
-            }
+            captureRangesAndBatches();
             listener.beginCopy(manifest.getSizeBytes());
             try {
                 recordParts(callAll(manifest.parts(), Part::address, part -> List.of(savePart(part))));
@@ -103,7 +109,72 @@ public final class SnapshotRun {
         } while (!manifest.listMissingRanges().isEmpty());
         applyLatestSchema();
         target.completeSnapshot(manifest, copiedBytes.get());
+        if (manifest.batches() != null) {
+            releaseBatches();
+        }
         return manifest;
+    }
+
+    private void captureRangesAndBatches() throws IOException {
+        while (!manifest.listMissingRanges().isEmpty() || lacksBatchPages()) {
+            retainBatches();
+            while (!manifest.listMissingRanges().isEmpty()) {
+                captureMissingRanges();
+            }
+            List<SavedBatches.Page> pages = manifest.batches() == null ? List.of() : saveBatchPages();
+            retainBatches();
+            SavedBatches batches = manifest.batches();
+            if (batches != null && manifest.listMissingRanges().isEmpty()) {
+                manifest = manifest.withBatches(new SavedBatches(batches.retentionEpoch(), pages));
+                target.recordProgress(manifest);
+            }
+        }
+    }
+
+    private boolean lacksBatchPages() {
+        return manifest.batches() != null && manifest.batches().pages() == null;
+    }
+
+    /** Drops the saved pages. Drops the parts too, unless batches have been retained ever since the first capture. */
+    private void retainBatches() {
+        if (!callAnyNode(AdminEndpoint.SNAPSHOT_SOURCE, new AdminEndpoint.Empty())
+                .allowsLoggedBatches()) {
+            return;
+        }
+        long epoch = callAnyNode(AdminEndpoint.RETAIN_BATCHES, new RetentionRequest(manifest.id()))
+                .epoch();
+        if (manifest.batches() == null || manifest.batches().retentionEpoch() != epoch) {
+            manifest = manifest.withParts(List.of());
+        }
+        manifest = manifest.withBatches(new SavedBatches(epoch, null));
+    }
+
+    private List<SavedBatches.Page> saveBatchPages() throws IOException {
+        var pages = new ArrayList<SavedBatches.Page>();
+        for (Keyspace keyspace : manifest.source().catalog().keyspaces()) {
+            byte[] position = null;
+            do {
+                var request = new ExportRequest(manifest.id(), keyspace.name(), position);
+                ExportedPage page = callWithRetries(_ -> callAnyNode(AdminEndpoint.EXPORT_BATCHES, request));
+                if (!page.tableIds().isEmpty()) {
+                    String name = target.saveBatchPage("batches-" + UUID.randomUUID(), page.mutations());
+                    pages.add(new SavedBatches.Page(
+                            name, SavedBatches.computeChecksum(page.mutations()), page.tableIds()));
+                }
+                position = page.nextPosition();
+            } while (position != null);
+        }
+        return pages;
+    }
+
+    private void releaseBatches() {
+        try {
+            var _ = callAnyNode(AdminEndpoint.RELEASE_BATCHES, new RetentionRequest(manifest.id()));
+        } catch (AdminException | SnapshotException e) {
+            LOGGER.warn(
+                    "The snapshot is complete, but the cluster retains finished batches for up to two hours: {}",
+                    e.getMessage());
+        }
     }
 
     private void captureMissingRanges() throws IOException {

@@ -22,6 +22,9 @@ public interface SnapshotTarget {
      */
     Part savePart(Part part, LongConsumer copyListener);
 
+    /** Stores and verifies a page of {@link SavedBatches}, and returns its name as the manifest lists it. */
+    String saveBatchPage(String name, byte[] content) throws IOException;
+
     /** Lets a repeated command continue with the manifest, if this kind of target supports that. */
     void recordProgress(SnapshotManifest manifest) throws IOException;
 

@@ -244,7 +244,7 @@ class BucketRepositoryTest {
             new TreeMap<>(filesByAddress)
                     .forEach((address, names) -> parts.add(
                             target.savePart(new Part("0-" + address, address, List.of(), names, 0), _ -> {})));
-            var source = new Source(SUBJECT.clusterId(), 1, new Catalog(List.of(), List.of(), List.of()));
+            var source = new Source(SUBJECT.clusterId(), 1, new Catalog(List.of(), List.of(), List.of()), false);
             target.completeSnapshot(
                     SnapshotManifest.createEmpty(startTime, List.of(), true, source)
                             .withParts(parts),

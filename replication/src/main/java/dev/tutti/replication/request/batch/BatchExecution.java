@@ -1,5 +1,6 @@
 package dev.tutti.replication.request.batch;
 
+import dev.tutti.cluster.metadata.BatchRetention;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.InternalTable;
 import dev.tutti.cluster.metadata.TableMetadata;
@@ -175,7 +176,14 @@ final class BatchExecution {
             abandon(backdatedRefusal);
             return;
         }
-        rewriteEntry(BatchRows.encodeDeletion(advanceTimestamp()), () -> {}, _ -> {});
+        long retentionMicros = Long.MIN_VALUE;
+        for (BatchRetention retention : coordinator.getMetadata().getBatchRetentions()) {
+            retentionMicros = Math.max(retentionMicros, retention.expiryMicros());
+        }
+        byte[] rows = retentionMicros > getClusterMicros()
+                ? encodeRows(BatchState.FINISHED, TimeUnit.MICROSECONDS.toSeconds(retentionMicros))
+                : BatchRows.encodeDeletion(advanceTimestamp());
+        rewriteEntry(rows, () -> {}, _ -> {});
         callback.onSuccess(WriteAcknowledgement.DURABLE);
     }
 

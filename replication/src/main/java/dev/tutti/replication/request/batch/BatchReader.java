@@ -23,10 +23,13 @@ final class BatchReader {
 
     /** Completes with nothing if the entry is deleted or has expired. */
     CompletableFuture<Optional<BatchRows.Header>> readHeader() {
-        return readRows().thenApply(rows -> {
-            var _ = BatchRows.appendChunks(rows, encodedEntry);
-            return Optional.ofNullable(BatchRows.findHeader(rows, coordinator.getWallSeconds()));
-        });
+        return readRows().thenApply(this::decodeFirstRows);
+    }
+
+    /** Stands for {@link #readHeader} if a majority has returned the entry's first row already. */
+    Optional<BatchRows.Header> decodeFirstRows(byte[] rows) {
+        var _ = BatchRows.appendChunks(rows, encodedEntry);
+        return Optional.ofNullable(BatchRows.findHeader(rows, coordinator.getWallSeconds()));
     }
 
     /** Call it after {@link #readHeader}. Completes with nothing if the entry has been deleted since. */

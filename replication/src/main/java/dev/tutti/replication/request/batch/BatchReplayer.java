@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -90,7 +91,7 @@ public final class BatchReplayer implements InternalTableScanner.Listener {
     private void recordWrite(Mutation mutation) {
         PartitionKey key = mutation.key();
         long timestamp = mutation.computeTimes().minTimestamp();
-        if (!mutation.isDeletion()) {
+        if (isUnfinished(BatchRows.findHeader(mutation.rows(), 0))) {
             recordOpenPartition(key, timestamp);
             return;
         }
@@ -102,7 +103,12 @@ public final class BatchReplayer implements InternalTableScanner.Listener {
 
     @Override
     public boolean isOpen(AtomCursor atom) {
-        return BatchRows.decodeHeader(atom, coordinator.getWallSeconds()) != null;
+        return isUnfinished(BatchRows.decodeHeader(atom, coordinator.getWallSeconds()));
+    }
+
+    /** An abandoned entry is open until this shard has counted it. */
+    private static boolean isUnfinished(BatchRows.@Nullable Header header) {
+        return header != null && header.state() != BatchState.FINISHED;
     }
 
     /** A write of the entry postpones its replay, since the writer is finishing the batch. */

@@ -119,8 +119,9 @@ class RestoreTest {
 
         assertThat(writeValue(target, createCell(0), timestamp)).isInstanceOf(RequestFailure.Invalid.class);
         assertThat(driver.readValues(target, ConsistencyLevel.QUORUM)).containsExactly(1);
-        Catalog catalogWithPartFloors = PartFloors.raiseTimestampFloors(
-                catalogWithoutFloors, saver.getProcess().getFileSystem(), SnapshotDriver.DIRECTORY, capture.parts());
+        Catalog catalogWithPartFloors = new PartFloors(
+                        saver.getProcess().getFileSystem(), SnapshotDriver.DIRECTORY, capture.parts())
+                .raiseTimestampFloors(catalogWithoutFloors);
         assertThat(catalogWithPartFloors.tables().getFirst().timestampFloorMicros())
                 .isGreaterThanOrEqualTo(timestamp);
     }

@@ -1,0 +1,168 @@
+package dev.tutti.simulator.scenario.snapshot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.replication.snapshot.PartFloors;
+import dev.tutti.replication.snapshot.SnapshotBatches;
+import dev.tutti.replication.snapshot.SnapshotBatches.ExportRequest;
+import dev.tutti.replication.snapshot.SnapshotBatches.ExportedPage;
+import dev.tutti.replication.snapshot.SnapshotBatches.RetentionRequest;
+import dev.tutti.replication.snapshot.SnapshotProtocol.Capture;
+import dev.tutti.replication.snapshot.SnapshotProtocol.PageImportRequest;
+import dev.tutti.replication.snapshot.SnapshotProtocol.RestoreTarget;
+import dev.tutti.simulator.batch.BatchWorkload;
+import dev.tutti.simulator.cluster.SimulatedCluster;
+import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.simulator.scenario.Scenario;
+import dev.tutti.simulator.statement.CqlClient;
+import dev.tutti.simulator.statement.CqlResponse;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A batch writes two tables between their captures, which stand for those of two ranges. */
+class BatchSnapshotTest {
+    private static final RetentionRequest SNAPSHOT = new RetentionRequest("1");
+    private static final String BATCH =
+            "BEGIN BATCH INSERT INTO music.first (k) VALUES (1); INSERT INTO music.second (k) VALUES (2) APPLY BATCH";
+
+    private final Scenario scenario = new Scenario(1, 3, 3);
+    private final SimulatedNode saver = scenario.getNode(0);
+    private final CqlClient client = scenario.connectClient(0);
+    private SnapshotDriver driver;
+
+    @BeforeEach
+    void createTables() {
+        scenario.executeStatement(client, "CREATE TABLE music.first (k int PRIMARY KEY) WITH gc_grace_seconds = 3600");
+        scenario.executeStatement(client, "CREATE TABLE music.second (k int PRIMARY KEY) WITH gc_grace_seconds = 10");
+        driver = new SnapshotDriver(scenario, saver);
+    }
+
+    @Test
+    void restoresABatchThatWasFinishedBetweenTwoCaptures() {
+        long epoch = retainBatches();
+        Capture earlier = driver.saveParts();
+        scenario.executeStatement(client, BATCH);
+        Capture later = driver.saveParts();
+
+        assertThat(restoreKeys(earlier, later, exportBatches())).containsExactly(1, 2);
+        assertThat(retainBatches()).isEqualTo(epoch);
+    }
+
+    @Test
+    void restoresNoRowWhoseDeletionALaterCaptureHasPurged() {
+        var _ = retainBatches();
+        Capture earlier = driver.saveParts();
+        scenario.executeStatement(client, BATCH);
+        scenario.executeStatement(client, "DELETE FROM music.second WHERE k = 2");
+        scenario.simulation.runFor(Duration.ofSeconds(20));
+        scenario.converge();
+        scenario.compact(saver);
+        Capture later = driver.saveParts();
+
+        assertThat(restoreKeys(earlier, later, exportBatches())).containsExactly(1);
+    }
+
+    @Test
+    void refusesACoordinatorThatDoesNotKnowOfTheRetention() {
+        SimulatedNode coordinator = scenario.getNode(2);
+        CqlClient staleClient = scenario.connectClient(2);
+        withholdEpochs(coordinator);
+        long epoch = retainBatches();
+        Capture earlier = driver.saveParts();
+        assertThat(coordinator.getMetadata().getEpoch()).isLessThan(epoch);
+
+        CqlResponse response = scenario.simulation.await(staleClient.execute(ConsistencyLevel.QUORUM, BATCH));
+        scenario.simulation.getNetwork().setDropFilter(_ -> false);
+        scenario.cluster.waitUntilNone(() -> BatchWorkload.findOpenEntry(scenario.cluster));
+        Capture later = driver.saveParts();
+
+        assertThat(restoreKeys(earlier, later, exportBatches()))
+                .as("%s", response)
+                .isIn(List.of(), List.of(1, 2));
+    }
+
+    @Test
+    void capturesFromNoReplicaThatDoesNotKnowOfTheRetention() {
+        List<SimulatedNode> peers = List.of(scenario.getNode(1), scenario.getNode(2));
+        withholdEpochs(peers.toArray(SimulatedNode[]::new));
+        long epoch = retainBatches();
+
+        CompletableFuture<Capture> capture = driver.startCapture();
+        scenario.simulation.runUntil(capture::isDone);
+
+        assertThat(peers).allMatch(peer -> peer.getMetadata().getEpoch() < epoch);
+        assertThat(capture).isCompletedExceptionally();
+    }
+
+    @Test
+    void deletesFinishedBatchesOnceTheRetentionHasEnded() {
+        long epoch = retainBatches();
+        scenario.simulation.await(saver.call(node -> node.getSnapshotBatches().releaseBatches(SNAPSHOT)));
+        scenario.executeStatement(client, BATCH);
+        scenario.converge();
+
+        assertThat(exportBatches()).isEmpty();
+        assertThat(retainBatches()).isGreaterThan(epoch);
+    }
+
+    private void withholdEpochs(SimulatedNode... nodes) {
+        List<String> addresses = Stream.of(nodes).map(SimulatedNode::getAddress).toList();
+        scenario.simulation
+                .getNetwork()
+                .setDropFilter(message -> message.getRpcMethod().startsWith("metadata.")
+                        && addresses.contains(message.sender().address()));
+    }
+
+    private long retainBatches() {
+        return scenario.simulation
+                .await(saver.call(node -> node.getSnapshotBatches().retainBatches(SNAPSHOT)))
+                .epoch();
+    }
+
+    private byte[] exportBatches() {
+        ExportedPage page = scenario.simulation.await(saver.call(node -> node.getSnapshotBatches()
+                .exportBatches(new ExportRequest(SNAPSHOT.snapshotId(), SimulatedCluster.KEYSPACE, null))));
+        assertThat(page.nextPosition()).isNull();
+        return page.mutations();
+    }
+
+    /** Restores each table from its own capture, and returns the keys of both. */
+    private List<Integer> restoreKeys(Capture firstCapture, Capture secondCapture, byte[] batches) {
+        Map<String, Capture> capturesByName = Map.of("first2", firstCapture, "second2", secondCapture);
+        var keys = new ArrayList<Integer>();
+        for (RestoreTarget target : driver.beginRestore().targets()) {
+            Capture capture = capturesByName.get(target.table().name());
+            if (capture != null) {
+                byte[] mutations = SnapshotBatches.selectMutations(
+                        batches,
+                        target.table().id(),
+                        readFloors(capture)
+                                .indexByToken(
+                                        target.table(), saver.getMetadata().getRangeCount()));
+                scenario.simulation.await(
+                        saver.call(node -> node.getRestores().importPage(new PageImportRequest(target, mutations))));
+                var _ = driver.importParts(capture, target);
+                keys.addAll(scenario.executeStatement(
+                        client, "SELECT k FROM " + target.table().getQualifiedName()));
+            }
+        }
+        return keys;
+    }
+
+    private PartFloors readFloors(Capture capture) {
+        try {
+            return new PartFloors(saver.getProcess().getFileSystem(), SnapshotDriver.DIRECTORY, capture.parts());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
