@@ -81,6 +81,7 @@
 - [Statements are ordered by the client's timestamp](design/statement-order.md)
 - [A status that says whether clients are served](design/status.md)
 - [The storage engine's memory structures](design/storage-engine.md)
+- [Query tracing](design/tracing.md)
 - [Monitoring that tells the truth](design/truthful-monitoring.md)
 - [Checking a TTL write's clock at the replicas](design/ttl-clock-check.md)
 - [Upgrades without a stop](design/upgrades.md)

@@ -78,6 +78,38 @@ within a minute, but routes by its tokens only after the next `UP`. A stop with 
 
 Coordinators also stop choosing a draining replica for reads, so its exit causes no hedging.
 
+## Another data center for Python
+
+Closing a Python connection right after a response still races with the next request. The default retry policy hides that, but a
+counter needs `FallthroughRetryPolicy`. The driver stops selecting a host whose data center changes, and keeps the pool open, so
+running requests finish. Three more facts from its source shaped `PythonSubscriber`:
+
+- It reads the node tables within 2 s of `UP` for an unknown address. After `NEW_NODE` it takes up to 10 s, and it ignores `MOVED_NODE` for a live host.
+- It starts no reconnection to a host that is ignored when it goes down. So `DOWN` and `UP` wait until it has read the true data center.
+  A new control connection gets `UP` for every serving node.
+- It notices a closed control connection only on use, or at its heartbeat after 30 s, and would miss the next drain. So a draining
+  control node requests another read during each one. The read that finds the connection closed moves it.
+
+| Rejected, from the source | Why |
+|---|---|
+| `REMOVED_NODE`, which is handled at once | It closes the pool with its running requests. The default policy repeats those, so an increment would count twice |
+| `DOWN` to move the control connection | The same for an ignored host, and without effect for any other |
+| Showing the other data center to a new control connection at once | A new session would add the host without a pool or a reconnection |
+
+`tutti rolling-restart` of three nodes, with Python 3.25, nodes and clients on three CPUs. Three sessions, one per contact point, ran three
+threads of counter increments without retries:
+
+| Build | Restarts | Increments | Errors |
+|---|---|---|---|
+| Closing after a response | 3 | 90,446 | 5 |
+| Another data center | 6 | 198,783 | 0 |
+
+In both runs, a session at one request per second and one with `RoundRobinPolicy` and default retries had no error. Every sum was exact, and
+every session used all nodes afterwards.
+
+A stop with a Python client now takes 3 to 5 s. If all other nodes stop during a drain, a session can keep the first node in the other data
+center until its control connection is back, for which it needs one of the others. One session of three took about 20 s for that.
+
 ## Routing after a join
 
 About a third of the requests of gocql and Java 4.9 reached a replica. Java before 4.15 reads all tokens only on a new control
@@ -102,5 +134,5 @@ When a node drains:
 |---|---|---|
 | Java | The control node announces the draining one as removed, and as new once it is down | None |
 | Node.js | The node tables show the draining node in the data center `<name>-draining` | None |
-| Python | The node closes the connection right after a response, or in a pause | None: the driver repeats what was on its way |
-| gocql and others | `system.peers` shows an alias of the node once, which is then removed. gocql stops selecting its address, and the connections close when idle | None with gocql 1.3. A client that ignores this is closed like Python after 5 s |
+| Python | The node tables show the draining node in the data center `<name>-draining`, and the connections close when idle | None. With a policy that ignores data centers, it is closed like any other client after 5 s |
+| gocql and others | `system.peers` shows an alias of the node once, which is then removed. gocql stops selecting its address, and the connections close when idle | None with gocql 1.3. A client that ignores this is closed after 5 s, right after a response or in a pause |

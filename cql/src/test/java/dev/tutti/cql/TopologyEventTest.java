@@ -145,7 +145,7 @@ class TopologyEventTest {
 
         assertThat(receiveEvents(earlier)).containsExactly("REMOVED_NODE /10.0.0.2:9042");
         assertThat(receiveEvents(later)).containsExactly("REMOVED_NODE /10.0.0.2:9042");
-        assertThat(receiveEvents(python)).isEmpty();
+        assertThat(receiveEvents(python)).containsExactly(getPythonReadRequest());
 
         announceStatus(NodeStatus.DOWN, 2);
 
@@ -208,7 +208,42 @@ class TopologyEventTest {
         announceStatus(NodeStatus.DRAINING, 2, 3, 4);
 
         assertThat(receiveEvents(java)).containsExactly("REMOVED_NODE /10.0.0.1:9042", UNKNOWN_NODE_UP);
-        assertThat(receiveEvents(python)).isEmpty();
+        assertThat(receiveEvents(python)).containsExactly(getPythonReadRequest(), getPythonReadRequest());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DOWN, DOWN /10.0.0.2:9042", "SERVING, DOWN /10.0.0.2:9042;UP /10.0.0.2:9042"})
+    void defersStatusUntilThePythonDriverHasReadTheTrueDataCenter(NodeStatus lastStatus, String expectedEvents) {
+        TestClient control = register("DataStax Python Driver", "3.25.0");
+
+        announceStatus(NodeStatus.DRAINING, 2);
+        assertThat(readPeers(control)).containsExactly(getPythonReadRequest(), "ROWS dc1-draining");
+
+        announceStatus(lastStatus, 2);
+        assertThat(receiveEvents(control)).containsExactly(getPythonReadRequest());
+        assertThat(readPeers(control)).startsWith("ROWS dc1").endsWith(expectedEvents.split(";", 0));
+
+        announceStatus(NodeStatus.SERVING, 2);
+        assertThat(readPeers(control)).containsExactly("UP /10.0.0.2:9042", "ROWS dc1");
+    }
+
+    @Test
+    void keepsAReadOfThePythonDriverPendingWhileItsControlNodeDrains() {
+        TestClient control = register("DataStax Python Driver", "3.25.0");
+        announceStatus(NodeStatus.DRAINING, 1);
+        assertThat(receiveEvents(control)).containsExactly(getPythonReadRequest());
+
+        assertThat(control.select("SELECT data_center FROM system.local")).containsExactly("'dc1-draining'");
+        assertThat(readPeers(control)).containsExactly(getPythonReadRequest(), "ROWS dc1");
+
+        announceStatus(NodeStatus.DRAINING, 2, 3, 4);
+        assertThat(control.getConnection().isExpectedToLeave()).isTrue();
+        readPeers(control);
+        assertThat(control.getConnection().isExpectedToLeave()).isFalse();
+    }
+
+    private String getPythonReadRequest() {
+        return "UP /0.0.0." + getNodeId(1) + ":9042";
     }
 
     @Test
@@ -493,7 +528,7 @@ class TopologyEventTest {
     /** Returns a control connection that has received the events, if any, that every new one of its driver gets. */
     private TestClient register(String driverName, String driverVersion) {
         TestClient control = openControlConnection(driverName, driverVersion);
-        if (driverName.contains("Node.js") || driverVersion.startsWith("3.11")) {
+        if (driverName.contains("Node.js") || driverName.contains("Python") || driverVersion.startsWith("3.11")) {
             node.simulation.runFor(Duration.ofSeconds(5));
             assertThat(receiveEvents(control))
                     .containsExactlyElementsOf(node.cluster.getMetadata().getNodes().stream()

@@ -28,7 +28,6 @@ import java.util.Locale;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Runs CQL statements and the shell's own (CONSISTENCY, TRACING, COPY, HELP), and prints their results. */
 final class ShellExecutor {
@@ -100,9 +99,6 @@ final class ShellExecutor {
             // The next statement may delete what this one printed.
             CommandLines.checkOutput(output);
         } catch (DriverException | IOException e) {
-            if (e instanceof DriverException failure) {
-                printTrace(failure.getExecutionInfo());
-            }
             throw new CommandException(
                     Errors.describeError(e) + (needsUnresponsiveNode(statement, e) ? UNRESPONSIVE_NODE_ADVICE : ""), e);
         } finally {
@@ -179,8 +175,8 @@ final class ShellExecutor {
     }
 
     /** The statement's outcome stands even if its trace cannot be read. */
-    private void printTrace(@Nullable ExecutionInfo execution) {
-        if (execution == null || execution.getTracingId() == null) {
+    private void printTrace(ExecutionInfo execution) {
+        if (execution.getTracingId() == null) {
             return;
         }
         try {
