@@ -139,7 +139,7 @@ public final class NodeStack implements AutoCloseable {
     public ClientListener openClientPort(Services services, InetSocketAddress address) throws IOException {
         var listener = new ClientListener(address, configuration.client(), tls, threads, services.cql());
         if (affinity.hasSpareProcessors()) {
-            threads.getShardThreads().useSpareProcessors();
+            threads.useSpareProcessors();
         }
         services.dataNode().getCluster().setLocalStatus(NodeStatus.SERVING);
         return listener;

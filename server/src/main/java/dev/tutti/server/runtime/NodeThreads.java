@@ -27,6 +27,7 @@ public final class NodeThreads implements AutoCloseable {
     private final LoopOverruns overruns = new LoopOverruns();
     private final StallLog stalls = new StallLog();
     private final SyncTimers syncTimers = new SyncTimers();
+    private final String namePrefix;
     private final ProcessorAffinity affinity;
     private final NettyEventLoop controlLoop;
     private final NettyEventLoop acceptLoop;
@@ -37,6 +38,7 @@ public final class NodeThreads implements AutoCloseable {
     /** @param failureListener told of an exception that stopped a loop; it must close these threads from elsewhere */
     public NodeThreads(
             String namePrefix, int shardCount, ProcessorAffinity affinity, Consumer<Throwable> failureListener) {
+        this.namePrefix = namePrefix;
         this.affinity = affinity;
         Executor readPool = createPool(namePrefix + "-read-", READ_THREADS_PER_SHARD * shardCount, false);
         ThreadPoolExecutor backgroundPool =
@@ -78,6 +80,8 @@ public final class NodeThreads implements AutoCloseable {
         acceptLoop.execute(() -> affinity.restrictWorker(Linux.CURRENT_THREAD));
         shardThreads = new ShardThreads(
                 shardCount,
+                affinity,
+                () -> controlLoop.execute(this::resizeReservation),
                 (index, policy) -> createThread.apply("shard-" + index, policy),
                 (shard, thread) -> createLoop.apply("shard-" + shard, thread));
         // Writing on the loop's own thread saves two wake-ups per sync. Its overruns are expected.
@@ -126,6 +130,27 @@ public final class NodeThreads implements AutoCloseable {
 
     public ShardThreads getShardThreads() {
         return shardThreads;
+    }
+
+    /**
+     * Lets the shards spend idle processors on latency, and gives each of their active threads a processor of its own
+     * from now on. Call this once the warm-up no longer needs the processors.
+     */
+    public void useSpareProcessors() {
+        shardThreads.useSpareProcessors();
+        var _ = affinity.resizeReservation(shardThreads.getActiveCount());
+        restrictWorkers();
+    }
+
+    private void resizeReservation() {
+        if (affinity.resizeReservation(shardThreads.getActiveCount())) {
+            restrictWorkers();
+        }
+    }
+
+    private void restrictWorkers() {
+        ThreadPriorities.restrictWorkers(
+                affinity, name -> name.startsWith(namePrefix + "-") && !name.startsWith(namePrefix + "-shard-"));
     }
 
     /** Makes the loops yield the CPU to those of other nodes on this machine. */

@@ -3,19 +3,21 @@ package dev.tutti.server.runtime;
 import java.util.BitSet;
 
 /**
- * Keeps threads off the processors that the shards' loops need. Left alone, Linux runs a thread that a loop wakes on
- * the loop's own processor, and the loop then waits or migrates and loses its caches; see journal/design/affinity.md.
- * Thread-safe.
+ * Divides the processors between the shards' loops and all other threads, the workers. Left alone, Linux runs a thread
+ * that a loop wakes on the loop's own processor, and the loop then waits or migrates and loses its caches; see
+ * journal/design/affinity.md. Thread-safe.
  */
 public final class ProcessorAffinity {
     public static final ProcessorAffinity NONE = new ProcessorAffinity(new BitSet(), 0);
 
-    private final BitSet workerProcessors;
-    private final int reservedCount;
+    private final BitSet processors;
+    private final int minReservedCount;
+    private volatile int reservedCount;
 
-    private ProcessorAffinity(BitSet workerProcessors, int reservedCount) {
-        this.reservedCount = reservedCount;
-        this.workerProcessors = workerProcessors;
+    private ProcessorAffinity(BitSet processors, int minReservedCount) {
+        this.processors = processors;
+        this.minReservedCount = minReservedCount;
+        reservedCount = minReservedCount;
     }
 
     /** Reserves at most half of the processors, and none under a CPU quota, whose processors are shared. */
@@ -27,27 +29,70 @@ public final class ProcessorAffinity {
     }
 
     static ProcessorAffinity reserveForLoops(int loopCount, BitSet processors) {
-        if (processors.cardinality() < 2 * loopCount) {
-            return NONE;
-        }
-        var workerProcessors = new BitSet();
-        processors.stream().skip(loopCount).forEach(workerProcessors::set);
-        return new ProcessorAffinity(workerProcessors, loopCount);
+        return processors.cardinality() < 2 * loopCount
+                ? NONE
+                : new ProcessorAffinity((BitSet) processors.clone(), loopCount);
     }
 
     /** Returns whether a thread may spend idle time on latency: the node has four or more processors to itself. */
     public boolean hasSpareProcessors() {
-        return workerProcessors.cardinality() + reservedCount >= 4;
+        return processors.cardinality() >= 4;
     }
 
     public boolean isActive() {
-        return !workerProcessors.isEmpty();
+        return !processors.isEmpty();
+    }
+
+    /**
+     * Reserves a processor for each of threadCount loop threads, but at least the initial count, and leaves one to the
+     * workers. Returns whether the workers' processors have changed; the caller must then restrict every worker again.
+     */
+    synchronized boolean resizeReservation(int threadCount) {
+        int previousCount = reservedCount;
+        reservedCount = computeReservedCount(threadCount);
+        return reservedCount != previousCount;
+    }
+
+    private int computeReservedCount(int threadCount) {
+        return Math.max(minReservedCount, Math.min(threadCount, processors.cardinality() - 1));
     }
 
     /** @param threadId the kernel's, or {@link Linux#CURRENT_THREAD} */
-    public void restrictWorker(int threadId) {
+    public synchronized void restrictWorker(int threadId) {
         if (isActive()) {
-            Linux.setAffinity(threadId, workerProcessors);
+            Linux.setAffinity(threadId, getWorkerProcessors());
         }
+    }
+
+    /** Confines the current thread, one of threadCount loop threads, to the reserved processors if each can have one. */
+    void restrictLoop(int threadCount) {
+        if (isActive()) {
+            Linux.setAffinity(Linux.CURRENT_THREAD, getLoopProcessors(threadCount));
+        }
+    }
+
+    /** Lets the current thread run on every processor. */
+    void releaseLoop() {
+        if (isActive()) {
+            Linux.setAffinity(Linux.CURRENT_THREAD, processors);
+        }
+    }
+
+    BitSet getWorkerProcessors() {
+        return selectProcessors(reservedCount, processors.cardinality());
+    }
+
+    BitSet getLoopProcessors(int threadCount) {
+        int count = computeReservedCount(threadCount);
+        return selectProcessors(0, threadCount <= count ? count : processors.cardinality());
+    }
+
+    private BitSet selectProcessors(int startIndex, int endIndex) {
+        var selected = new BitSet();
+        int processor = processors.nextSetBit(0);
+        for (int index = 0; index < endIndex; index++, processor = processors.nextSetBit(processor + 1)) {
+            selected.set(processor, index >= startIndex);
+        }
+        return selected;
     }
 }

@@ -14,6 +14,8 @@ public final class ShardThreads {
     private final List<LoopThread> threads = new ArrayList<>();
     private final List<NettyEventLoop> loops = new ArrayList<>();
     private final ThreadCountPolicy countPolicy;
+    private final ProcessorAffinity affinity;
+    private final Runnable countListener;
     private volatile boolean hasSpareProcessors;
 
     /** Confined to its thread. */
@@ -21,6 +23,9 @@ public final class ShardThreads {
         private final int index;
         private final Pacer pacer = new Pacer();
         private final SpinPolicy spinPolicy = new SpinPolicy(System.nanoTime());
+
+        /** The number of threads for which this one has restricted its processors; 0 if it may use all. */
+        private int restrictedThreadCount;
 
         ThreadState(int index) {
             this.index = index;
@@ -31,9 +36,11 @@ public final class ShardThreads {
             spinPolicy.recordIteration(iteration);
             boolean favorsLatency = hasSpareProcessors && !spinPolicy.isContended();
             if (countPolicy.recordIteration(index, iteration, favorsLatency)) {
-                threads.forEach(each -> each.getPoller().wakeup());
+                announceCount();
             }
             int threadCount = getActiveCount();
+            // Another program may be using the reserved processors, while others are idle.
+            updateAffinity(favorsLatency ? threadCount : 0);
             for (int shard = 0; shard < loops.size(); shard++) {
                 if (shard % threadCount != index && loops.get(shard).isOnCurrentThread()) {
                     thread.moveLoop(loops.get(shard), threads.get(shard % threadCount));
@@ -46,12 +53,29 @@ public final class ShardThreads {
                 LockSupport.parkNanos(pauseNanos);
             }
         }
+
+        private void updateAffinity(int threadCount) {
+            if (threadCount == restrictedThreadCount) {
+                return;
+            }
+            restrictedThreadCount = threadCount;
+            if (threadCount == 0) {
+                affinity.releaseLoop();
+            } else {
+                affinity.restrictLoop(threadCount);
+            }
+        }
     }
 
+    /** @param countListener called on any thread after the active count has changed, if the node has spare processors */
     ShardThreads(
             int shardCount,
+            ProcessorAffinity affinity,
+            Runnable countListener,
             BiFunction<Integer, LoopThread.Policy, LoopThread> createThread,
             BiFunction<Integer, LoopThread, NettyEventLoop> createLoop) {
+        this.affinity = affinity;
+        this.countListener = countListener;
         countPolicy = new ThreadCountPolicy(shardCount, Runtime.getRuntime().availableProcessors(), System.nanoTime());
         for (int index = 0; index < shardCount; index++) {
             threads.add(createThread.apply(index, new ThreadState(index)));
@@ -60,7 +84,7 @@ public final class ShardThreads {
     }
 
     /** Lets the threads spend idle processors on latency. Call this once the warm-up no longer needs them. */
-    public void useSpareProcessors() {
+    void useSpareProcessors() {
         hasSpareProcessors = true;
     }
 
@@ -72,7 +96,14 @@ public final class ShardThreads {
     /** Changes the number of active threads now. The load changes it again later. */
     public void setActiveCount(int threadCount) {
         countPolicy.setThreadCount(threadCount, System.nanoTime());
+        announceCount();
+    }
+
+    private void announceCount() {
         threads.forEach(thread -> thread.getPoller().wakeup());
+        if (hasSpareProcessors) {
+            countListener.run();
+        }
     }
 
     List<NettyEventLoop> getLoops() {

@@ -15,6 +15,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,7 +36,10 @@ public final class ThreadPriorities {
     private static final List<String> JVM_WORKER_PREFIXES =
             List.of("C2 Compiler", "ZWorker", "ZDriver", "Shenandoah GC");
 
-    private static final List<String> COMPILER_PREFIXES = List.of("C1 Compiler", "C2 Compiler");
+    private static final String C1_PREFIX = "C1 Compiler";
+
+    /** Not the VM thread and its runtime workers, which run while the loops are stopped. */
+    private static final List<String> JVM_SERVICE_PREFIXES = List.of(C1_PREFIX, "ZDirector", "ZStat", "ForkJoinPool");
 
     // The layout of struct sched_attr.
     private static final int ATTRIBUTES_BYTES = 48;
@@ -45,6 +50,11 @@ public final class ThreadPriorities {
     private enum Priority {
         /** SCHED_OTHER. */
         FOREGROUND(0, 0, TimeUnit.MICROSECONDS.toNanos(200)),
+        /**
+         * SCHED_BATCH, on processors without a loop. Loops wait for the compilers' lock, and at a safepoint for the
+         * collector and every background thread, so none of these may have a far greater weight than the others.
+         */
+        JVM_WORKER(3, 9, TimeUnit.MICROSECONDS.toNanos(700)),
         /**
          * SCHED_BATCH. The loops use at most half of several processors, so the other half serves this class. On a
          * single processor it needs a real share, or catch-up never ends under load.
@@ -79,22 +89,46 @@ public final class ThreadPriorities {
 
     /**
      * Moves the optimizing compiler and the concurrent collector to the background and off the loops' processors. With
-     * spare processors both compilers move, and keep their priority. Threads that they start inherit that.
+     * spare processors both compilers move. Threads that they start inherit that.
      */
     public static void demoteJvmWorkers(ProcessorAffinity affinity) {
+        boolean hasSpareProcessors = affinity.hasSpareProcessors();
+        forEachThread((name, threadId) -> {
+            if (startsWithAny(name, JVM_WORKER_PREFIXES) || (hasSpareProcessors && name.startsWith(C1_PREFIX))) {
+                setPriority(threadId, hasSpareProcessors ? Priority.JVM_WORKER : Priority.BACKGROUND);
+                affinity.restrictWorker(threadId);
+            }
+        });
+    }
+
+    /** Moves the JVM's workers, and the threads whose names isNodeWorker accepts, to the workers' current processors. */
+    static void restrictWorkers(ProcessorAffinity affinity, Predicate<String> isNodeWorker) {
+        forEachThread((name, threadId) -> {
+            if (isNodeWorker.test(name)
+                    || startsWithAny(name, JVM_WORKER_PREFIXES)
+                    || startsWithAny(name, JVM_SERVICE_PREFIXES)) {
+                affinity.restrictWorker(threadId);
+            }
+        });
+    }
+
+    private static boolean startsWithAny(String name, List<String> prefixes) {
+        return prefixes.stream().anyMatch(name::startsWith);
+    }
+
+    /** Calls action with the kernel's name, which has at most 15 characters, and id of each of this process's threads. */
+    private static void forEachThread(ObjIntConsumer<String> action) {
         if (!Linux.IS_AVAILABLE) {
             return;
         }
         try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
             for (Path thread : threads.toList()) {
-                String name = Files.readString(thread.resolve("comm"));
-                int threadId = Integer.parseInt(thread.getFileName().toString());
-                if (affinity.hasSpareProcessors() && COMPILER_PREFIXES.stream().anyMatch(name::startsWith)) {
-                    // A loop takes the lock of the compilers' queue, and would wait behind those that get no processor.
-                    affinity.restrictWorker(threadId);
-                } else if (JVM_WORKER_PREFIXES.stream().anyMatch(name::startsWith)) {
-                    setPriority(threadId, Priority.BACKGROUND);
-                    affinity.restrictWorker(threadId);
+                try {
+                    action.accept(
+                            Files.readString(thread.resolve("comm")),
+                            Integer.parseInt(thread.getFileName().toString()));
+                } catch (IOException _) {
+                    // The thread has ended.
                 }
             }
         } catch (IOException e) {

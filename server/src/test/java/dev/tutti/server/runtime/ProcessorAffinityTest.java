@@ -28,6 +28,27 @@ class ProcessorAffinityTest {
     }
 
     @Test
+    void growsReservationWithLoopThreadsButLeavesOneProcessor() {
+        var processors = new BitSet();
+        processors.set(4, 8);
+        var affinity = ProcessorAffinity.reserveForLoops(2, processors);
+
+        assertThat(affinity.resizeReservation(1)).isFalse();
+        assertThat(affinity.getWorkerProcessors().stream()).containsExactly(6, 7);
+        assertThat(affinity.getLoopProcessors(1).stream()).containsExactly(4, 5);
+
+        assertThat(affinity.resizeReservation(3)).isTrue();
+        assertThat(affinity.getWorkerProcessors().stream()).containsExactly(7);
+        assertThat(affinity.getLoopProcessors(3).stream()).containsExactly(4, 5, 6);
+
+        assertThat(affinity.resizeReservation(4)).isFalse();
+        assertThat(affinity.getLoopProcessors(4)).isEqualTo(processors);
+
+        assertThat(affinity.resizeReservation(2)).isTrue();
+        assertThat(affinity.getWorkerProcessors().stream()).containsExactly(6, 7);
+    }
+
+    @Test
     void reservesNothingIfLoopsNeedOverHalfOfTheProcessors() {
         var processors = new BitSet();
         processors.set(4, 7);
