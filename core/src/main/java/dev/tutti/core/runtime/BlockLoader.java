@@ -15,10 +15,12 @@ public interface BlockLoader {
 
         long getPosition();
 
-        /** Returns the array to fill, which belongs to the loader until {@link #complete}. */
+        int getLength();
+
+        /** Returns the array whose start is to be filled, which belongs to the loader until {@link #complete}. */
         byte[] getTarget();
 
-        /** @param failure null if the whole target is filled */
+        /** @param failure null if all bytes were read */
         void complete(@Nullable IOException failure);
     }
 

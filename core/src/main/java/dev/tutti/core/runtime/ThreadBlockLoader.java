@@ -21,7 +21,7 @@ public record ThreadBlockLoader(EventLoop loop) implements BlockLoader {
         for (int index = 0; index < failures.length; index++) {
             Read read = reads.get(index);
             try {
-                read.getFile().read(read.getPosition(), read.getTarget(), 0, read.getTarget().length);
+                read.getFile().read(read.getPosition(), read.getTarget(), 0, read.getLength());
             } catch (IOException e) {
                 failures[index] = e;
             }

@@ -63,13 +63,18 @@ public final class BlockLoaders implements AutoCloseable {
         }
 
         @Override
+        public int getLength() {
+            return read.getLength();
+        }
+
+        @Override
         public byte[] getTarget() {
             return read.getTarget();
         }
 
         @Override
         public void complete(@Nullable IOException failure) {
-            tally.recordRead(getTarget().length, System.nanoTime() - startNanos);
+            tally.recordRead(getLength(), System.nanoTime() - startNanos);
             read.complete(failure);
         }
     }

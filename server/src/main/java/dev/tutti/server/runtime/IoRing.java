@@ -179,8 +179,8 @@ final class IoRing implements AutoCloseable {
     }
 
     /** Fills target from the slot's buffer, starting at bufferOffset. */
-    void copyBytes(int slot, int bufferOffset, byte[] target) {
-        MemorySegment.copy(buffers, JAVA_BYTE, (long) slot * bufferBytes + bufferOffset, target, 0, target.length);
+    void copyBytes(int slot, int bufferOffset, byte[] target, int length) {
+        MemorySegment.copy(buffers, JAVA_BYTE, (long) slot * bufferBytes + bufferOffset, target, 0, length);
     }
 
     /** Blocks, since the kernel writes to the buffers until the reads have completed. */

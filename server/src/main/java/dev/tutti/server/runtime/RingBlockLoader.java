@@ -83,7 +83,7 @@ final class RingBlockLoader implements BlockLoader {
         // A read of no file links the native accessors, which would hold the loop for milliseconds.
         ring.prepareRead(0, DiskFileHandle.NO_DESCRIPTOR, 0, 0);
         ring.submitReads();
-        ring.awaitCompletions((slot, _) -> ring.copyBytes(slot, 0, new byte[1]));
+        ring.awaitCompletions((slot, _) -> ring.copyBytes(slot, 0, new byte[1], 1));
         if (ring.getPreparedCount() > 0) {
             ring.close();
             throw new IOException("the kernel forbids io_uring_enter");
@@ -152,7 +152,7 @@ final class RingBlockLoader implements BlockLoader {
 
     private void prepareRead(Read read, long nowNanos) {
         int paddingBytes = (int) read.getPosition() & (alignmentBytes - 1);
-        int length = (paddingBytes + read.getTarget().length + alignmentBytes - 1) & -alignmentBytes;
+        int length = (paddingBytes + read.getLength() + alignmentBytes - 1) & -alignmentBytes;
         SharedDescriptor descriptor = length <= BUFFER_BYTES && read.getFile() instanceof DirectReadable file
                 ? file.acquireDirectDescriptor()
                 : null;
@@ -179,8 +179,8 @@ final class RingBlockLoader implements BlockLoader {
         Slot slot = slots[slotIndex];
         Read read = Objects.requireNonNull(slot.read);
         releaseSlot(slot);
-        if (result >= slot.paddingBytes + read.getTarget().length) {
-            ring.copyBytes(slotIndex, slot.paddingBytes, read.getTarget());
+        if (result >= slot.paddingBytes + read.getLength()) {
+            ring.copyBytes(slotIndex, slot.paddingBytes, read.getTarget(), read.getLength());
             tally.recordRead(result, reapNanos - slot.startNanos);
             read.complete(null);
             return;

@@ -77,6 +77,11 @@ class BlockLoadersTest {
         }
 
         @Override
+        public int getLength() {
+            return getTarget().length;
+        }
+
+        @Override
         public byte[] getTarget() {
             return target;
         }

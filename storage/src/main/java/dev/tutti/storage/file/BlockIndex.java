@@ -32,6 +32,11 @@ abstract sealed class BlockIndex permits CompactIndex, FullKeyIndex {
     /** @param partitionHash see {@link dev.tutti.storage.rows.KeyHash#compute} */
     abstract boolean mightHavePartition(long partitionHash);
 
+    /** Starts to load what {@link #mightHavePartition} reads into the processor's cache. The result has no meaning. */
+    int prefetchFilter(long partitionHash) {
+        return 0;
+    }
+
     abstract boolean mightHaveHeader(long partitionHash);
 
     /** Valid only in a file that {@link FileSummary#filtersRows}. */

@@ -73,6 +73,11 @@ final class CompactIndex extends BlockIndex {
     }
 
     @Override
+    int prefetchFilter(long partitionHash) {
+        return partitionFilter.prefetchWords(content, partitionHash);
+    }
+
+    @Override
     boolean mightHaveHeader(long partitionHash) {
         return (flags & HAS_HEADERS) != 0
                 && partitionFilter.mightContain(content, FilterHashes.computeHeaderHash(partitionHash));

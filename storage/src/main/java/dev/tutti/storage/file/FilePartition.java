@@ -10,6 +10,7 @@ import dev.tutti.storage.rows.KeyHash;
 import dev.tutti.storage.rows.RowChunks;
 import dev.tutti.storage.rows.RowIterator;
 import dev.tutti.storage.rows.SliceIterator;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +52,13 @@ public final class FilePartition implements RowChunks {
 
     /** Opens partitions, one at a time, and keeps the buffers between them. Not thread-safe. */
     public static final class Opener {
+        private static final int NO_SEGMENT = -1;
+
         private final BlockReader reader;
+
+        /** Keeps the compiler from removing the loads of {@link #prefetchFilters}. */
+        @SuppressWarnings("UnusedVariable")
+        private int prefetchSum;
 
         /** @param plan null off the loop, where reads may block */
         public Opener(@Nullable ReadPlan plan, MergeMemory memory) {
@@ -60,9 +67,37 @@ public final class FilePartition implements RowChunks {
 
         /** Returns null if the filter excludes the partition, or if the plan lacks its index. Reads no data block. */
         public @Nullable FilePartition open(LiveFile source, PartitionKey key) {
+            return open(source, key, findSegment(source, key));
+        }
+
+        /** Returns the segment in which the partition would start, or {@link #NO_SEGMENT}. */
+        public int findSegment(LiveFile source, PartitionKey key) {
             BlockIndex root = source.file().getRoot();
             int segment = reader.maySearch(root) ? root.findCeiling(key, Bytes.EMPTY) : root.getEntryCount();
-            if (segment == root.getEntryCount()) {
+            return segment == root.getEntryCount() ? NO_SEGMENT : segment;
+        }
+
+        /**
+         * A search of a filter is a chain of misses in the processor's cache. This starts the chains of all sources, so
+         * that they overlap.
+         *
+         * @param segments the results of {@link #findSegment}
+         */
+        public void prefetchFilters(List<LiveFile> sources, int[] segments, PartitionKey key) {
+            long hash = KeyHash.compute(key);
+            int sum = 0;
+            for (int index = 0; index < sources.size(); index++) {
+                BlockIndex cached = segments[index] == NO_SEGMENT
+                        ? null
+                        : sources.get(index).file().getCachedSegment(segments[index]);
+                sum += cached == null ? 0 : cached.prefetchFilter(hash);
+            }
+            prefetchSum += sum;
+        }
+
+        /** Like {@link #open(LiveFile, PartitionKey)}, with the result of {@link #findSegment}. */
+        public @Nullable FilePartition open(LiveFile source, PartitionKey key, int segment) {
+            if (segment == NO_SEGMENT) {
                 return null;
             }
             BlockIndex index = reader.readSegment(source, segment, true);

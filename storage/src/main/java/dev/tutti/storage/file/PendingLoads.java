@@ -12,12 +12,13 @@ import org.jspecify.annotations.Nullable;
 /** The blocks that are being loaded, each once however many reads wait for it. Confined to the loop. */
 public final class PendingLoads {
     public interface Listener {
-        /** @param stored unverified, and shared with other listeners; null if the load failed */
-        void onLoaded(BlockAddress block, byte @Nullable [] stored);
+        /** @param buffer starts with the block, unverified; null if the load failed. The listener must release it once */
+        void onLoaded(BlockAddress block, @Nullable BlockBuffer buffer);
     }
 
     private final BlockLoader loader;
     private final StoredBlockCache cache;
+    private final BlockBuffer.Pool buffers = new BlockBuffer.Pool();
     private final Map<BlockAddress, Load> loadsByBlock = new HashMap<>();
 
     public PendingLoads(BlockLoader loader, StoredBlockCache cache) {
@@ -42,12 +43,12 @@ public final class PendingLoads {
 
     private final class Load implements BlockLoader.Read {
         private final BlockAddress block;
-        private final byte[] stored;
+        private final BlockBuffer buffer;
         private final List<Listener> listeners = new ArrayList<>(1);
 
         Load(BlockAddress block) {
             this.block = block;
-            stored = new byte[block.length()];
+            buffer = buffers.acquireBuffer(block.length());
         }
 
         @Override
@@ -61,17 +62,25 @@ public final class PendingLoads {
         }
 
         @Override
+        public int getLength() {
+            return block.length();
+        }
+
+        @Override
         public byte[] getTarget() {
-            return stored;
+            return buffer.getArray();
         }
 
         @Override
         public void complete(@Nullable IOException failure) {
             loadsByBlock.remove(block);
             if (failure == null) {
-                cache.offerLoadedBlock(block.file().getId(), block.offset(), stored);
+                cache.offerLoadedBlock(block.file().getId(), block.offset(), buffer.getArray(), block.length());
             }
-            listeners.forEach(listener -> listener.onLoaded(block, failure == null ? stored : null));
+            for (int index = 0; index < listeners.size(); index++) {
+                listeners.get(index).onLoaded(block, failure == null ? buffer.retain() : null);
+            }
+            buffer.release();
         }
     }
 }

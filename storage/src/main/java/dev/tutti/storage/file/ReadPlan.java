@@ -16,7 +16,7 @@ public final class ReadPlan {
     private final BlockCache cache;
     private final StoredBlockCache storedBlocks;
     private final List<BlockAddress> missingBlocks = new ArrayList<>();
-    private Map<BlockAddress, byte[]> loadedBlocks = Map.of();
+    private Map<BlockAddress, BlockBuffer> loadedBlocks = Map.of();
     private long remainingBytes;
     private boolean isScan;
     private boolean isComplete;
@@ -33,7 +33,7 @@ public final class ReadPlan {
      * @param newLoadedBlocks the stored bytes of the blocks that the read's earlier attempts lacked
      * @param maxMissingBytes the attempt is abandoned if it lacks more
      */
-    public void begin(Map<BlockAddress, byte[]> newLoadedBlocks, long maxMissingBytes) {
+    public void begin(Map<BlockAddress, BlockBuffer> newLoadedBlocks, long maxMissingBytes) {
         loadedBlocks = newLoadedBlocks;
         remainingBytes = maxMissingBytes;
         missingBlocks.clear();
@@ -75,9 +75,9 @@ public final class ReadPlan {
         int length = target.length();
         if (!isComplete || !loadedBlocks.isEmpty()) {
             var block = new BlockAddress(file, offset, length);
-            byte[] loaded = loadedBlocks.get(block);
+            BlockBuffer loaded = loadedBlocks.get(block);
             if (loaded != null) {
-                System.arraycopy(loaded, 0, target.array(), 0, length);
+                System.arraycopy(loaded.getArray(), 0, target.array(), 0, length);
                 return true;
             }
             if (missingBlocks.contains(block)) {

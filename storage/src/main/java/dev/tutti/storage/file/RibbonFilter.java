@@ -52,6 +52,17 @@ record RibbonFilter(int resultBits, int groupCount, int wordsOffset) {
         return (parities & 1) == 0;
     }
 
+    /** Loads the cache lines that {@link #mightContain} needs, and returns a meaningless sum of their bytes. */
+    int prefetchWords(byte[] content, long hash) {
+        int groupBytes = resultBits * Long.BYTES;
+        if (groupCount < 2 || groupBytes == 0) {
+            return 0;
+        }
+        int group = Math.min(selectFirstSlot(hash, groupCount) / Long.SIZE, groupCount - 2);
+        int offset = wordsOffset + group * groupBytes;
+        return content[offset] + content[offset + groupBytes] + content[offset + 2 * groupBytes - 1];
+    }
+
     /** Returns the most resultBits with which the filter of hashCount hashes takes about maxBytes. */
     static int computeMaxResultBits(int hashCount, double maxBytes) {
         return (int) (maxBytes * Byte.SIZE / (hashCount * SLOTS_PER_HASH));

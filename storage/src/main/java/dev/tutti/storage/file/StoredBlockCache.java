@@ -76,14 +76,14 @@ public final class StoredBlockCache {
     }
 
     /** Admits a block from the disk while there is room, or else at its second miss. */
-    void offerLoadedBlock(long fileId, long offset, byte[] stored) {
-        if (!isCacheable(fileId, stored.length)) {
+    void offerLoadedBlock(long fileId, long offset, byte[] stored, int length) {
+        if (!isCacheable(fileId, length)) {
             return;
         }
         loadedBlockCount++;
-        loadedBytes += stored.length;
+        loadedBytes += length;
         if (tables != null && (tables.log().countUnfilledChunks() > 0 || recordMiss(tables, fileId, offset))) {
-            tables.log().addBlock(fileId, offset, stored, stored.length);
+            tables.log().addBlock(fileId, offset, stored, length);
         }
         if (loadedBytes - loadedBytesAtGrowth >= chunkBytes / 2 && !isGrowing) {
             loadedBytesAtGrowth = loadedBytes;

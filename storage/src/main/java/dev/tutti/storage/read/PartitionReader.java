@@ -55,6 +55,7 @@ final class PartitionReader {
     private final ByteWriter lastOmittedKey = new ByteWriter();
     private final ByteWriter wholePartition = new ByteWriter();
     private List<RowChunks> memtablePartitions = List.of();
+    private int[] segments = new int[0];
     private boolean hasTriedWholePartition;
     private boolean hasWholePartition;
     private boolean hasBegunSlices;
@@ -179,15 +180,27 @@ final class PartitionReader {
     }
 
     private void openFiles(PartitionKey key, List<LiveFile> files) {
+        if (files.isEmpty()) {
+            return;
+        }
+        segments = segments.length < files.size() ? new int[files.size()] : segments;
         for (int index = 0; index < files.size(); index++) {
-            if (openers.size() == filePartitions.size()) {
-                openers.add(new FilePartition.Opener(plan, memory));
-            }
-            FilePartition partition = openers.get(filePartitions.size()).open(files.get(index), key);
+            segments[index] = getNextOpener().findSegment(files.get(index), key);
+        }
+        getNextOpener().prefetchFilters(files, segments, key);
+        for (int index = 0; index < files.size(); index++) {
+            FilePartition partition = getNextOpener().open(files.get(index), key, segments[index]);
             if (partition != null) {
                 filePartitions.add(partition);
             }
         }
+    }
+
+    private FilePartition.Opener getNextOpener() {
+        if (openers.size() == filePartitions.size()) {
+            openers.add(new FilePartition.Opener(plan, memory));
+        }
+        return openers.get(filePartitions.size());
     }
 
     private boolean loadWholePartition() {

@@ -17,6 +17,7 @@ import dev.tutti.storage.catalog.DamageTracker;
 import dev.tutti.storage.catalog.FileCatalog;
 import dev.tutti.storage.catalog.View;
 import dev.tutti.storage.file.BlockAddress;
+import dev.tutti.storage.file.BlockBuffer;
 import dev.tutti.storage.file.BlockCache;
 import dev.tutti.storage.file.DamagedBlockException;
 import dev.tutti.storage.file.FileStore;
@@ -270,7 +271,7 @@ public final class ReadService {
         private final Object memtableVersion;
         private final List<RowChunks> memtables;
         private final List<LiveFile> files;
-        private final Map<BlockAddress, byte[]> loadedBlocks = new HashMap<>(4);
+        private final Map<BlockAddress, BlockBuffer> loadedBlocks = new HashMap<>(4);
         private @Nullable DeletionSummary summary;
         private boolean isSearch;
         private int roundCount;
@@ -334,11 +335,11 @@ public final class ReadService {
         }
 
         @Override
-        public void onLoaded(BlockAddress block, byte @Nullable [] stored) {
-            if (stored == null) {
+        public void onLoaded(BlockAddress block, @Nullable BlockBuffer buffer) {
+            if (buffer == null) {
                 hasFailedLoad = true;
             } else {
-                loadedBlocks.put(block, stored);
+                loadedBlocks.put(block, buffer);
             }
             if (--pendingBlockCount > 0) {
                 return;
@@ -386,6 +387,7 @@ public final class ReadService {
         }
 
         private void releaseBlocks() {
+            loadedBlocks.forEach((_, buffer) -> buffer.release());
             loadedBlocks.clear();
             loadedBlockBytes -= heldBytes;
             heldBytes = 0;
