@@ -94,7 +94,10 @@ public final class NodeThreads implements AutoCloseable {
         Executor inlineSyncs = syncTimers.createTimedExecutor(Runnable::run);
         logLoop = new NettyEventLoop(
                 logThread, memoryBudget, workClass -> workClass == WorkClass.LOG ? inlineSyncs : backgroundPool);
-        logLoop.execute(() -> affinity.restrictWorker(Linux.CURRENT_THREAD));
+        if (affinity.isActive()) {
+            logLoop.execute(() -> affinity.restrictWorker(Linux.CURRENT_THREAD));
+            logLoop.execute(ThreadPriorities::promoteLogThread);
+        }
         loopThreads.forEach(LoopThread::start);
     }
 

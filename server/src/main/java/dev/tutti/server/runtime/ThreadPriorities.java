@@ -48,6 +48,11 @@ public final class ThreadPriorities {
     private static final int RUNTIME_OFFSET = 24;
 
     private enum Priority {
+        /**
+         * SCHED_OTHER. The workers on the log's processor get their weight's share of the time in which the log could run,
+         * a whole tick of the kernel at once. At the normal weight that delays 1 to 4% of its writes by 4 ms or more.
+         */
+        LOG(0, -20, TimeUnit.MICROSECONDS.toNanos(200)),
         /** SCHED_OTHER. */
         FOREGROUND(0, 0, TimeUnit.MICROSECONDS.toNanos(200)),
         /**
@@ -85,6 +90,11 @@ public final class ThreadPriorities {
 
     public static void setCurrentThreadPriority(boolean isBackground) {
         setPriority(Linux.CURRENT_THREAD, isBackground ? Priority.BACKGROUND : Priority.FOREGROUND);
+    }
+
+    /** Has no effect unless the process may lower its nice value, as with systemd's LimitNICE. */
+    static void promoteLogThread() {
+        setPriority(Linux.CURRENT_THREAD, Priority.LOG);
     }
 
     /**
