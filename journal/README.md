@@ -42,6 +42,7 @@
 - [A row need not fit in memory](design/large-rows.md)
 - [Large writes and bulk loads](design/large-writes.md)
 - [The launcher and local clusters](design/launcher.md)
+- [Learners](design/learners.md)
 - [Lightweight transactions](design/lightweight-transactions.md)
 - [The paths of list elements](design/list-paths.md)
 - [The load generator and its checkers](design/load-generator.md)

@@ -79,7 +79,7 @@ public final class TestMetadata {
         return metadata.countRanges(ReplicaSet::hasLearners) == 0 ? metadata : applyAllReports(metadata);
     }
 
-    private static ClusterMetadata applyAllReports(ClusterMetadata metadata) {
+    public static ClusterMetadata applyAllReports(ClusterMetadata metadata) {
         return apply(
                 metadata,
                 metadata.getNodes().stream()

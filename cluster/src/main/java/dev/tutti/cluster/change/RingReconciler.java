@@ -82,15 +82,32 @@ record RingReconciler(MetadataBuilder builder) {
 
     private KeyspaceMetadata retargetKeyspace(KeyspaceMetadata keyspace) {
         RangeTable<int[]> targets = selectReplicas(builder.targetRing, keyspace);
-        return keyspace.withReplicaSets(keyspace.replicaSets().combine(targets, (replicas, target) -> {
-            if (Arrays.equals(replicas.target(), target)) {
-                return replicas;
-            }
-            if (keyspace.creationEpoch() == builder.epoch) {
-                return replicas.advance(target, target, builder.epoch);
-            }
-            return replicas.withTarget(target, builder.epoch, mayHaveLearners(keyspace, replicas, target));
-        }));
+        if (keyspace.creationEpoch() == builder.epoch) {
+            return keyspace.withReplicaSets(selectReplicas(builder.settledRing, keyspace)
+                    .combine(targets, (settled, target) -> placeNewRange(keyspace, settled, target)));
+        }
+        return keyspace.withReplicaSets(keyspace.replicaSets()
+                .combine(
+                        targets,
+                        (replicas, target) -> Arrays.equals(replicas.target(), target)
+                                ? replicas
+                                : replicas.withTarget(
+                                        target, builder.epoch, mayHaveLearners(keyspace, replicas, target))));
+    }
+
+    /** A node whose join is running is a learner in a new keyspace too, so that it can still die or be cancelled. */
+    private ReplicaSet placeNewRange(KeyspaceMetadata keyspace, int[] settled, int[] target) {
+        boolean hasLearners = builder.isEnabled(ClusterFeature.LEARNERS)
+                && settled.length == keyspace.replication().factor()
+                && Arrays.stream(settled).allMatch(nodeId -> hasState(nodeId, NodeState.NORMAL))
+                && Arrays.stream(target).anyMatch(nodeId -> hasState(nodeId, NodeState.JOINING));
+        int[] current = hasLearners ? settled : target;
+        return ReplicaSet.of(current, current, builder.epoch).withTarget(target, builder.epoch, hasLearners);
+    }
+
+    private boolean hasState(int nodeId, NodeState state) {
+        NodeInfo node = builder.nodes.get(nodeId);
+        return node != null && node.state() == state;
     }
 
     /**

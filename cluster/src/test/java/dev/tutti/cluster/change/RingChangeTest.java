@@ -114,6 +114,17 @@ class RingChangeTest {
     }
 
     @Test
+    void cancellationEndsJoinDuringWhichKeyspaceWasCreated() {
+        ClusterMetadata created = apply(promoteLearners(joining), createKeyspace("other", 3));
+
+        ClusterMetadata cancelled =
+                applyWithDownNodes(created, List.of(JOINER_ID), new RingChange.CancelMove(JOINER_ID));
+
+        assertThat(cancelled.getNodes()).isEqualTo(stable.getNodes());
+        assertThat(completeMoves(created).requireNode(JOINER_ID).state()).isEqualTo(NodeState.NORMAL);
+    }
+
+    @Test
     void promotesLearnerOnlyOnceItIsUp() {
         ClusterMetadata reported =
                 applyWithDownNodes(joining, List.of(JOINER_ID), reportAllBootstraps(joining, JOINER_ID));
@@ -227,8 +238,12 @@ class RingChangeTest {
 
     @Test
     void repeatedCancellationHasNoEffectAfterReplacement() {
-        // A joiner is a current replica of a keyspace that is created during its join.
-        ClusterMetadata moved = apply(joining, createKeyspace("other", 3));
+        // A factor that rises from 1 has no learners, so its ranges cut over one by one.
+        ClusterMetadata raised = apply(
+                apply(stable, createKeyspace("other", 1)),
+                new SchemaChange.AlterKeyspace("other", createReplication(3)));
+        ClusterMetadata raisedAndJoining = join(raised, createCandidate(JOINER_ID, 0));
+        ClusterMetadata moved = TestMetadata.applyAllReports(raisedAndJoining);
         ClusterMetadata cancelled = apply(moved, new RingChange.CancelMove(JOINER_ID));
         NodeInfo joiner = cancelled.requireNode(JOINER_ID);
         var candidate = new RingChange.Candidate(joiner.address(), joiner.rack(), 8, 100);

@@ -155,7 +155,7 @@ final class StatusSummarizer {
         return addresses.isEmpty()
                 ? ""
                 : "waiting for " + abbreviate(List.copyOf(addresses), MAX_ADDRESSES_PER_WARNING)
-                        + "; start a node that is down, or give it up with `tutti remove-node`";
+                        + "; start a node that is down, or give it up with `tutti remove-node`, or a joiner with `tutti cancel-move`";
     }
 
     /** A partition is hot in relation to a node's load, not the cluster's, because only its replicas bear it. */

@@ -125,6 +125,29 @@ class LearnerTest {
     }
 
     @Test
+    void fillsKeyspaceThatIsCreatedDuringJoin() {
+        var _ = startJoin(MovePhase.PROMOTED);
+        CqlClient client = scenario.connectClient(2);
+        scenario.executeStatement(
+                client,
+                "CREATE KEYSPACE other WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}");
+        scenario.executeStatement(client, "CREATE TABLE other.plays (id int PRIMARY KEY, total int)");
+        joiner.getMachine().losePower();
+        for (int id = 0; id < KEY_COUNT; id++) {
+            scenario.executeStatement(client, "INSERT INTO other.plays (id, total) VALUES (" + id + ", 7)");
+        }
+
+        network.setDropFilter(_ -> false);
+        joiner.start();
+        scenario.converge();
+
+        for (int id = 0; id < KEY_COUNT; id++) {
+            assertThat(scenario.executeStatement(client, "SELECT total FROM other.plays WHERE id = " + id))
+                    .containsExactly(7);
+        }
+    }
+
+    @Test
     void demotesDeadJoinerWithoutRequestsAndEndsJoinAfterItsReturn() {
         PartitionKey key = startJoin(MovePhase.PROMOTED);
         joiner.getMachine().losePower();

@@ -1,0 +1,32 @@
+# Learners
+
+## Problem
+
+From the first epoch of a move, a request needed a majority of both the current and the target replicas. A dead joiner and one dead replica
+therefore failed about half of all QUORUM requests. A doubling gave ranges two new replicas, and requests
+[timed out on a busy host](../bugs/membership/ring-change-on-busy-host.md). [The manual](../../docs/internals/learners.md) describes the result.
+
+## Options
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| How does a learner ask for its promotion? | A message and a state of its own | The bootstrap report, with the same evidence and a bound on the lag. The phase decides what the report means |
+| When does a joiner's range cut over? | Each when it is filled, as before. A joiner that dies halfway is then a replica of half its ranges: one more dead replica ends their quorum, and `cancel-move` waits for it | All in one epoch. The former owners free their space later, and a dead joiner delays those that share a range with it |
+| What ends the joint phase of a stopped joiner? | Gossip alone, which takes about 10 s. Frequent probes, which leave the requests in flight to fail and miss a full or slow disk | The request that is blocked proposes the demotion, waits for it and starts over. Gossip covers an idle cluster |
+| When is a waiting request blocked? | When it is overdue, at an eighth of the timeout. A join needs some seconds without a demotion, which a busy host might never give it | At three eighths |
+| What does a reboot beside a dead learner reach? | Ready. The learner may have imported a row that the disk has lost, and only an intact replica may advance watermarks | Provisional, as under an exclusion |
+| Do learners get Paxos votes? | Yes, with their replies ignored. That saves pulls, but each use of the replies would have to filter them | No |
+
+The rejected options were judged by argument, and not built.
+
+## Wrong guesses
+
+- **Every raised factor can have learners.** From factor 1, a QUORUM write after the `ALTER KEYSPACE` would have one copy for the whole fill.
+  `OldDiskAfterRingChangeTest` restored that copy's old disk, and the range never recovered. Such a move is joint from its start again.
+- **A learner's answer is harmless.** The read of all replicas asked every member. The current replicas omit repaired tombstones while a range has learners,
+  so a learner's partial copy could have shown a deleted row. That read now asks only voters. Reading the code found this; no seed did.
+- **A new keyspace has nothing to fill, so a joiner may hold it at once.** One `CREATE KEYSPACE` then made a dead joiner's move impossible to cancel.
+
+## Results
+
+`LearnerTest` stops a joiner and a replica together in each phase, by a kill, a power loss or a pause. The next request succeeds.
