@@ -50,6 +50,7 @@
 - [The memory budget](design/memory-budget.md)
 - [A merge's memory must not grow with its inputs](design/merge-memory.md)
 - [The metadata log](design/metadata-log.md)
+- [Native protocol v5](design/native-protocol-v5.md)
 - [Starting at a new address](design/new-addresses.md)
 - [One log per node](design/node-log.md)
 - [Shedding load](design/overload.md)

@@ -11,7 +11,7 @@ import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.ResponseWriter;
 import dev.tutti.cql.schema.Table;
 import dev.tutti.cql.system.RingView;
-import dev.tutti.cql.trace.Trace;
+import dev.tutti.cql.trace.StatementTrace;
 import dev.tutti.cql.types.Values;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -227,12 +227,12 @@ public final class Session {
         return roleName;
     }
 
-    Trace.@Nullable Owner getTraceOwner() {
-        return roleName == null ? null : new Trace.Owner(roleName, roleCreationEpoch);
+    StatementTrace.@Nullable Owner getTraceOwner() {
+        return roleName == null ? null : new StatementTrace.Owner(roleName, roleCreationEpoch);
     }
 
     /** A trace holds its statement's literals, so only its own role and a confirmed superuser may read it. */
-    public boolean mayReadTrace(Trace trace) {
+    public boolean mayReadTrace(StatementTrace trace) {
         return roleName == null
                 || Objects.equals(trace.owner(), getTraceOwner())
                 || (isSuperuser() && !shard.getCluster().isInMinority());

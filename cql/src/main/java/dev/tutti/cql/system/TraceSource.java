@@ -6,7 +6,7 @@ import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.cql.schema.PartitionSource;
 import dev.tutti.cql.schema.Table;
-import dev.tutti.cql.trace.Trace;
+import dev.tutti.cql.trace.StatementTrace;
 import dev.tutti.cql.trace.TraceStore;
 import dev.tutti.cql.types.TimeUuids;
 import dev.tutti.cql.types.Values;
@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param visibility tests whether the client may read a trace
  */
-public record TraceSource(Table table, TraceStore traces, Predicate<Trace> visibility, EventLoop loop, int clientPort)
+public record TraceSource(
+        Table table, TraceStore traces, Predicate<StatementTrace> visibility, EventLoop loop, int clientPort)
         implements PartitionSource {
     public static final String KEYSPACE_NAME = "system_traces";
 
@@ -54,7 +55,7 @@ public record TraceSource(Table table, TraceStore traces, Predicate<Trace> visib
         var id = new UUID(Bytes.getLong(key, 0), Bytes.getLong(key, Long.BYTES));
         traces.fetchTrace(id, loop, new RequestCallback<>() {
             @Override
-            public void onSuccess(Optional<Trace> trace) {
+            public void onSuccess(Optional<StatementTrace> trace) {
                 var content = new SystemTableContent(table);
                 trace.filter(visibility).stream()
                         .flatMap(TraceSource.this::createRows)
@@ -79,13 +80,13 @@ public record TraceSource(Table table, TraceStore traces, Predicate<Trace> visib
                         .sorted()));
     }
 
-    private Stream<Map<String, byte[]>> createRows(Trace trace) {
+    private Stream<Map<String, byte[]>> createRows(StatementTrace trace) {
         return table.getName().equals("sessions")
                 ? Stream.of(createSessionRow(trace))
                 : IntStream.range(0, trace.events().size()).mapToObj(index -> createEventRow(trace, index));
     }
 
-    private Map<String, byte[]> createSessionRow(Trace trace) {
+    private Map<String, byte[]> createSessionRow(StatementTrace trace) {
         return Map.of(
                 "session_id", Values.ofUuid(trace.id()),
                 "client", encodeAddress(trace.clientAddress()),
@@ -99,8 +100,8 @@ public record TraceSource(Table table, TraceStore traces, Predicate<Trace> visib
     }
 
     /** The index in the event's id orders the events of one microsecond. */
-    private Map<String, byte[]> createEventRow(Trace trace, int index) {
-        Trace.Event event = trace.events().get(index);
+    private Map<String, byte[]> createEventRow(StatementTrace trace, int index) {
+        StatementTrace.Event event = trace.events().get(index);
         long ticks = (trace.startMicros() + event.elapsedMicros()) * TICKS_PER_MICROSECOND + index;
         return Map.of(
                 "session_id", Values.ofUuid(trace.id()),

@@ -13,7 +13,7 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Collects the {@link Trace} of a running request. Any shard may record events; the rest is confined to the connection's loop. */
+/** Collects the {@link StatementTrace} of a running request. Any shard may record events; the rest is confined to the connection's loop. */
 public final class TraceRecorder implements RequestTrace {
     /** What a recorder holds at most, by the limits below. */
     public static final int MAX_BYTES = 40 << 10;
@@ -25,12 +25,12 @@ public final class TraceRecorder implements RequestTrace {
     private final TraceStore store;
     private final Clock clock;
     private final UUID id;
-    private final Trace.@Nullable Owner owner;
+    private final StatementTrace.@Nullable Owner owner;
     private final String clientAddress;
     private final int opcode;
     private final long arrivalNanos;
     private final Map<String, String> parameters = new HashMap<>();
-    private final List<Trace.Event> events = new ArrayList<>();
+    private final List<StatementTrace.Event> events = new ArrayList<>();
     private int omittedEventCount;
     private boolean isFinished;
 
@@ -39,7 +39,7 @@ public final class TraceRecorder implements RequestTrace {
             TraceStore store,
             Clock clock,
             byte[] timeUuid,
-            Trace.@Nullable Owner owner,
+            StatementTrace.@Nullable Owner owner,
             String clientAddress,
             int opcode,
             long arrivalNanos) {
@@ -88,7 +88,7 @@ public final class TraceRecorder implements RequestTrace {
             parameters.put("page_size", String.valueOf(options.pageSize()));
         }
         int durationMicros = events.getLast().elapsedMicros();
-        store.add(new Trace(
+        store.add(new StatementTrace(
                 id,
                 owner,
                 clientAddress,
@@ -102,7 +102,7 @@ public final class TraceRecorder implements RequestTrace {
 
     private void appendEvent(String activity) {
         long elapsedMicros = TimeUnit.NANOSECONDS.toMicros(clock.getMonotonicNanos() - arrivalNanos);
-        events.add(new Trace.Event(
+        events.add(new StatementTrace.Event(
                 activity,
                 Math.clamp(elapsedMicros, 0, Integer.MAX_VALUE),
                 Thread.currentThread().getName()));

@@ -32,7 +32,7 @@ public final class TraceStore {
     private static final long FETCH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long NODE_ID_MASK = 0xFFFF_FFFFL;
 
-    record FetchResponse(@Nullable Trace trace) {}
+    record FetchResponse(@Nullable StatementTrace trace) {}
 
     private static final RpcMethod<UUID, FetchResponse> FETCH =
             new RpcMethod<>("cql.trace", UUID.class, FetchResponse.class);
@@ -42,7 +42,7 @@ public final class TraceStore {
     private final Rpc rpc;
     private final String localAddress;
     private final Semaphore fetchPermits = new Semaphore(MAX_FETCH_COUNT);
-    private final SequencedMap<UUID, Trace> tracesById = new LinkedHashMap<>();
+    private final SequencedMap<UUID, StatementTrace> tracesById = new LinkedHashMap<>();
     private long byteCount;
 
     /** Call it on controlLoop, to which rpc is confined. */
@@ -63,7 +63,7 @@ public final class TraceStore {
         return new UUID(Bytes.getLong(timeUuid, 0), (lowBits & ~NODE_ID_MASK) | cluster.getLocalNodeId());
     }
 
-    synchronized void add(Trace trace) {
+    synchronized void add(StatementTrace trace) {
         tracesById.putLast(trace.id(), trace);
         byteCount += trace.estimateBytes();
         while (byteCount > MAX_BYTES) {
@@ -71,16 +71,16 @@ public final class TraceStore {
         }
     }
 
-    private synchronized @Nullable Trace findLocalTrace(UUID id) {
+    private synchronized @Nullable StatementTrace findLocalTrace(UUID id) {
         return tracesById.get(id);
     }
 
-    public synchronized List<Trace> listLocalTraces() {
+    public synchronized List<StatementTrace> listLocalTraces() {
         return List.copyOf(tracesById.values());
     }
 
     /** Gives callback, on loop, the trace of any node. Call it on loop. */
-    public void fetchTrace(UUID id, EventLoop loop, RequestCallback<Optional<Trace>> callback) {
+    public void fetchTrace(UUID id, EventLoop loop, RequestCallback<Optional<StatementTrace>> callback) {
         NodeInfo coordinator = cluster.getMetadata().getNode((int) id.getLeastSignificantBits());
         if (coordinator == null || coordinator.id() == cluster.getLocalNodeId()) {
             callback.onSuccess(Optional.ofNullable(findLocalTrace(id)));
@@ -91,7 +91,8 @@ public final class TraceStore {
         }
     }
 
-    private void fetchRemoteTrace(UUID id, String address, EventLoop loop, RequestCallback<Optional<Trace>> callback) {
+    private void fetchRemoteTrace(
+            UUID id, String address, EventLoop loop, RequestCallback<Optional<StatementTrace>> callback) {
         loop.requireSuccess(CompletableFuture.completedFuture(Endpoint.ofControl(address))
                 .thenComposeAsync(target -> rpc.call(target, FETCH, id, FETCH_TIMEOUT_NANOS), controlLoop)
                 .exceptionally(_ -> null)

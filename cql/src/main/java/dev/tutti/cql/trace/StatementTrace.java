@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param request the kind of the request, in Cassandra's words
  * @param startMicros the wall time at which the request was read from its socket
  */
-public record Trace(
+public record StatementTrace(
         UUID id,
         @Nullable Owner owner,
         String clientAddress,
