@@ -43,6 +43,9 @@ In the sum of the runs, that is 13% more writes with all nodes, and 24% more wit
 A write with a TTL is still slower than one without, since the local replica's exchange costs messages. Leaving that exchange out while both remote replicas
 are up would make a quorum wait for the slower of two syncs, in place of the second of three. That variant was not built.
 
+The exchanges were calls with CBOR bodies. They follow each other without a pause, so on seed 3005 at 16,000 operations/s they took 8% of a node's CPU time.
+They are now two message types with fixed fields, which also travel on the connections that shards share.
+
 ## Cost
 
 A write that is sent may have been stored. At the start of a partition, a QUORUM write with a TTL now gets `WriteTimeout` like any other write, where it got `IsBootstrapping`.

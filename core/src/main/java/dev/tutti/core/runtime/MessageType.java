@@ -11,5 +11,7 @@ public enum MessageType {
     FORWARD_REQUEST,
     FORWARD_RESPONSE,
     /** Is answered with a {@link #WRITE_RESPONSE}. */
-    VOTE_REQUEST
+    VOTE_REQUEST,
+    CLOCK_REQUEST,
+    CLOCK_RESPONSE
 }

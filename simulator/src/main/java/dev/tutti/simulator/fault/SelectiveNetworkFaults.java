@@ -30,7 +30,7 @@ final class SelectiveNetworkFaults {
         READS,
         /** The comparison of replicas' totals and watermarks. */
         ROUNDS,
-        /** Pulls of every purpose, and hints. */
+        /** Pulls of every purpose, hints and clock reports. */
         TRANSFERS,
         /** Gossip, Paxos and admission. */
         CONTROL,
@@ -45,6 +45,7 @@ final class SelectiveNetworkFaults {
                 case FORWARD_REQUEST, FORWARD_RESPONSE, VOTE_REQUEST, WRITE_REQUEST, WRITE_RESPONSE -> WRITES;
                 case READ_REQUEST, READ_RESPONSE -> READS;
                 case RPC_REQUEST, RPC_RESPONSE -> rpcMethod.startsWith("round") ? ROUNDS : TRANSFERS;
+                case CLOCK_REQUEST, CLOCK_RESPONSE -> TRANSFERS;
             };
         }
     }

@@ -5,16 +5,11 @@ import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.cluster.time.RequestTime;
-import dev.tutti.cluster.time.TimeService;
-import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.runtime.Cancellable;
-import dev.tutti.core.runtime.Endpoint;
-import dev.tutti.core.runtime.RpcMethod;
 import dev.tutti.replication.ShardContext;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -37,20 +32,6 @@ public final class PauseGuard {
     /** The answer to an exchange before minExchangeIndex may be from before a pause. */
     private record Check(Waiter waiter, long minExchangeIndex, long lastStep, long wallOriginMicros) {}
 
-    /**
-     * @param minWallMicros see {@link dev.tutti.cluster.time.ClusterClock#getReportedWallMicros}
-     * @param isUncertain the peer's own clock awaits confirmation, so minWallMicros may be far behind. Such a report can
-     *     refute a time, but confirms none.
-     */
-    record ClockReport(long minWallMicros, boolean isUncertain) {}
-
-    private static final RpcMethod<Boolean, ClockReport> REPORT_CLOCK =
-            new RpcMethod<>("replica.clockReport", Boolean.class, ClockReport.class);
-
-    /** Returns only minWallMicros. It is used until {@link ClusterFeature#CLOCK_REPORTS} is enabled. */
-    private static final RpcMethod<Boolean, Long> READ_CLOCK =
-            new RpcMethod<>("replica.clock", Boolean.class, Long.class);
-
     /** Within a request's timeout, this many nodes can be asked in turn. */
     private static final int STEPS_PER_TIMEOUT = 40;
 
@@ -61,6 +42,7 @@ public final class PauseGuard {
     private final long timeoutNanos;
     private final long maxLagMicros;
     private final long creationNanos;
+    private final ClockReportService reports;
 
     private final Queue<Check> checks = new ArrayDeque<>();
 
@@ -85,20 +67,7 @@ public final class PauseGuard {
         creationNanos = shard.getMonotonicNanos();
         // Each of two trusted clocks may be off by the allowed offset.
         maxLagMicros = 2 * maxClockOffsetMicros;
-        shard.rpc().register(REPORT_CLOCK, (_, _) -> CompletableFuture.completedFuture(createReport()));
-        shard.rpc()
-                .register(
-                        READ_CLOCK,
-                        (_, _) ->
-                                CompletableFuture.completedFuture(createReport().minWallMicros()));
-    }
-
-    private ClockReport createReport() {
-        TimeService time = shard.cluster().getTimeService();
-        // A confirmation that arrives between the two readings must not make the older time look certain.
-        boolean wasUncertain = time.getUncertaintyMicros() > 0;
-        long minWallMicros = time.getClusterClock().getReportedWallMicros(/* acceptsUncertainty= */ true);
-        return new ClockReport(minWallMicros, wasUncertain || time.getUncertaintyMicros() > 0);
+        reports = new ClockReportService(shard, timeoutNanos, this::handleReport);
     }
 
     /**
@@ -238,23 +207,18 @@ public final class PauseGuard {
         }
         // The range with the shard's own index belongs to this shard, and spreads the shards over the peer's.
         int range = shard.rpc().getLocalEndpoint().shard();
-        ClusterMetadata metadata = shard.metadata().get();
-        Endpoint target = metadata.getEndpoint(peer.id(), range);
-        CompletableFuture<ClockReport> call = metadata.isEnabled(ClusterFeature.CLOCK_REPORTS)
-                ? shard.rpc().call(target, REPORT_CLOCK, true, timeoutNanos)
-                : shard.rpc()
-                        .call(target, READ_CLOCK, true, timeoutNanos)
-                        .thenApply(micros -> new ClockReport(micros, false));
-        shard.loop().requireSuccess(call.handle((report, failure) -> {
-            if (failure == null && report.minWallMicros() != Long.MIN_VALUE) {
-                if (report.isUncertain()) {
-                    completeRefutedChecks(report.minWallMicros());
-                } else {
-                    handleAnswer(exchangeIndex, report.minWallMicros());
-                }
-            }
-            return null;
-        }));
+        reports.requestReport(shard.metadata().get().getEndpoint(peer.id(), range), exchangeIndex);
+    }
+
+    private void handleReport(long exchangeIndex, long peerMinWallMicros, boolean isUncertain) {
+        if (peerMinWallMicros == Long.MIN_VALUE) {
+            return;
+        }
+        if (isUncertain) {
+            completeRefutedChecks(peerMinWallMicros);
+        } else {
+            handleAnswer(exchangeIndex, peerMinWallMicros);
+        }
     }
 
     private void completeRefutedChecks(long peerMinWallMicros) {

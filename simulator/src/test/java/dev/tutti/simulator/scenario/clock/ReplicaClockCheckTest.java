@@ -46,6 +46,21 @@ class ReplicaClockCheckTest {
         assertThat(scenario.getCopy(scenario.getNode(0), scenario.createKey(0))).containsExactly(1);
     }
 
+    @Test
+    void ignoresClockReportWithAnotherSessionId() {
+        scenario.pauseRepair();
+        scenario.simulation.getNetwork().setDropFilter(message -> {
+            if (message.type() == MessageType.CLOCK_RESPONSE) {
+                message.payload()[0]++;
+            }
+            return message.type() == MessageType.WRITE_REQUEST;
+        });
+
+        assertThat(writeExpiringValue(scenario, QUORUM)).isEqualTo(Outcome.UNKNOWN);
+
+        assertThat(scenario.getCopy(scenario.getNode(0), scenario.createKey(0))).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {4, 5})
     void refusesWriteOfResumedCoordinator(int protocolVersion) {
@@ -111,7 +126,8 @@ class ReplicaClockCheckTest {
     }
 
     private static boolean isClockReport(Message message) {
-        return message.getRpcMethod().startsWith("replica.clock");
+        return message.type() == MessageType.CLOCK_REQUEST
+                || message.getRpcMethod().equals("replica.clock");
     }
 
     private static void pauseCoordinatorWithClocks(Scenario scenario, List<SimulatedNode> pausedPeers) {

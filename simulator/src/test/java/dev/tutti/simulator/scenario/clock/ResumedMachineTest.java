@@ -3,6 +3,7 @@ package dev.tutti.simulator.scenario.clock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.core.runtime.Endpoint;
+import dev.tutti.core.runtime.MessageType;
 import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.simulator.cluster.SimulatedNode;
@@ -91,9 +92,7 @@ class ResumedMachineTest {
     @EnumSource(names = {"ONE", "QUORUM"})
     void keepsRowAfterTtlWriteOfNodeThatWasCutOffBeforeItsPause(ConsistencyLevel consistency) {
         requireSuccess(ConsistencyLevel.ALL, UPDATE);
-        scenario.simulation
-                .getNetwork()
-                .setDropFilter(message -> message.getRpcMethod().equals("replica.clockReport"));
+        scenario.simulation.getNetwork().setDropFilter(message -> message.type() == MessageType.CLOCK_REQUEST);
         // The unanswered clock check of the write makes the node count as cut off, so the scan does not wait.
         assertThat(executeStatement(ConsistencyLevel.ONE, "INSERT INTO music.pairs (key) VALUES (2) USING TTL 60")
                         .error())
@@ -102,7 +101,7 @@ class ResumedMachineTest {
         requireSuccess(ConsistencyLevel.ONE, "SELECT value FROM music.pairs");
         assertThat(Duration.ofNanos(scenario.simulation.getNowNanos() - startNanos))
                 .isLessThan(Duration.ofMillis(50));
-        pauseWithClocks(message -> message.getRpcMethod().equals("replica.clockReport"));
+        pauseWithClocks(message -> message.type() == MessageType.CLOCK_REQUEST);
 
         requireRefusalWithoutErasure(client.execute(consistency, INSERT, scenario.getTimestamp()));
     }
@@ -126,9 +125,7 @@ class ResumedMachineTest {
         scenario.simulation.runFor(Duration.ofMillis(1));
 
         resumed.getMachine().getClock().setOffsetMicros(0);
-        scenario.simulation
-                .getNetwork()
-                .setDropFilter(message -> message.getRpcMethod().equals("replica.clockReport"));
+        scenario.simulation.getNetwork().setDropFilter(message -> message.type() == MessageType.CLOCK_REQUEST);
         scenario.simulation.runUntil(
                 () -> resumed.getDataNode().getCluster().getTimeService().isClockTrusted());
         assertThat(write).isNotDone();
