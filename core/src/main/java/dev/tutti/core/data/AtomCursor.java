@@ -21,6 +21,14 @@ public final class AtomCursor {
     /** Flags, column id and length of the most common atom: a short plain cell that shares its times. */
     private static final int SHORT_HEADER_BYTES = 3;
 
+    // The fields in the first eight bytes of an atom that shares its times: flags, column id and then perhaps an
+    // expiry.
+    private static final int FLAGS_SHIFT = 56;
+    private static final int COLUMN_SHIFT = 48;
+    private static final long EXPIRY_BITS = 0x0000_FFFF_FFFF_FF00L;
+    private static final long EXPIRY_CONTINUATION_BITS = 0x0000_8080_8080_8000L;
+    private static final long USUAL_EXPIRY_CONTINUATIONS = 0x0000_8080_8080_0000L;
+
     private static final int PLAIN_CODE = AtomKind.PLAIN.ordinal();
     private static final int EXPIRING_CODE = AtomKind.EXPIRING.ordinal();
     private static final int TOMBSTONE_CODE = AtomKind.TOMBSTONE.ordinal();
@@ -158,31 +166,29 @@ public final class AtomCursor {
 
     /** Like {@link #nextDistinct()}, but passes over no atom whose column is above maxColumnId. */
     boolean nextDistinct(int maxColumnId) {
-        if (!isTombstone()) {
-            byte[] bytes = array;
-            int end = bodyEndOffset;
-            int offset = endOffset;
-            for (int next; (next = findUsualEnd(bytes, offset, end)) != ABSENT; offset = next) {
-                if ((bytes[offset] & Atoms.KIND_MASK) != kindCode
-                        || bytes[offset + 1] > maxColumnId
-                        || next - offset >= ReadCommand.MIN_OMITTED_VALUE_BYTES
-                        || (kindCode == EXPIRING_CODE && !hasSameExpiry(bytes, offset + 2))) {
+        byte[] bytes = array;
+        int end = bodyEndOffset;
+        int offset = endOffset;
+        if (!isTombstone() && end - offset >= MAX_USUAL_HEADER_BYTES) {
+            // The expiry is loaded for either kind, because the compiler never inlines a call that was unused so far.
+            boolean isExpiring = kindCode == EXPIRING_CODE;
+            long expiryBits = Bytes.getLong(bytes, isExpiring ? expiryOffset - 2 : offset) & EXPIRY_BITS;
+            long similarHeader = (long) kindCode << FLAGS_SHIFT | expiryBits;
+            long comparedBits = (long) Atoms.KIND_MASK << FLAGS_SHIFT | (isExpiring ? EXPIRY_BITS : 0);
+            do {
+                long header = Bytes.getLong(bytes, offset);
+                if (((header ^ similarHeader) & comparedBits) != 0 || (byte) (header >>> COLUMN_SHIFT) > maxColumnId) {
                     break;
                 }
-            }
+                int next = findUsualEnd(bytes, offset, end, header);
+                if (next == ABSENT || next - offset >= ReadCommand.MIN_OMITTED_VALUE_BYTES) {
+                    break;
+                }
+                offset = next;
+            } while (end - offset >= MAX_USUAL_HEADER_BYTES);
             endOffset = offset;
         }
         return next();
-    }
-
-    /** Bytes are compared singly, because the compiler never inlines a call that was unused when it compiled this. */
-    private boolean hasSameExpiry(byte[] bytes, int offset) {
-        int own = expiryOffset;
-        return bytes[own] == bytes[offset]
-                && bytes[own + 1] == bytes[offset + 1]
-                && bytes[own + 2] == bytes[offset + 2]
-                && bytes[own + 3] == bytes[offset + 3]
-                && bytes[own + 4] == bytes[offset + 4];
     }
 
     /**
@@ -237,16 +243,20 @@ public final class AtomCursor {
      * whose varints have their usual lengths. Otherwise, or if it may be malformed, returns {@link #ABSENT}.
      */
     private static int findUsualEnd(byte[] bytes, int offset, int end) {
-        if (end - offset < MAX_USUAL_HEADER_BYTES) {
-            return ABSENT;
-        }
-        int flags = bytes[offset];
-        if ((flags & ~(EXPIRING_CODE | Atoms.HAS_PATH)) != 0 || bytes[offset + 1] < 0) {
+        return end - offset < MAX_USUAL_HEADER_BYTES
+                ? ABSENT
+                : findUsualEnd(bytes, offset, end, Bytes.getLong(bytes, offset));
+    }
+
+    /** @param header the first eight bytes of the atom, which has at least {@link #MAX_USUAL_HEADER_BYTES} before end */
+    private static int findUsualEnd(byte[] bytes, int offset, int end, long header) {
+        int flags = (int) (header >>> FLAGS_SHIFT);
+        if ((flags & ~(EXPIRING_CODE | Atoms.HAS_PATH)) != 0 || (byte) (header >>> COLUMN_SHIFT) < 0) {
             return ABSENT;
         }
         int position = offset + 2;
         if ((flags & EXPIRING_CODE) != 0) {
-            if (!isUsualExpiry(bytes, position)) {
+            if ((header & EXPIRY_CONTINUATION_BITS) != USUAL_EXPIRY_CONTINUATIONS) {
                 return ABSENT;
             }
             position += USUAL_EXPIRY_BYTES;
