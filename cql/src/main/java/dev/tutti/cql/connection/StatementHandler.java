@@ -26,6 +26,7 @@ import dev.tutti.cql.trace.TraceRecorder;
 import dev.tutti.cql.write.BatchPlan;
 import dev.tutti.cql.write.BatchType;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -178,42 +179,52 @@ final class StatementHandler {
 
     private void executeBatch(StatementAttempt attempt, BatchType type, List<BatchEntry> entries) {
         begin(attempt, RequestKind.WRITE, BatchPlan.DESCRIPTION);
-        List<Supplier<BoundStatement>> binders =
-                entries.stream().map(entry -> entry.resolver().get()).toList();
+        var bound = new BoundStatement[entries.size()];
+        long textLength = 0;
+        for (int index = 0; index < bound.length; index++) {
+            switch (entries.get(index)) {
+                case PreparedEntry entry -> bound[index] = bindPreparedEntry(entry);
+                case TextEntry entry -> textLength += entry.text().length();
+            }
+        }
         compile(
                 attempt,
-                entries.stream().mapToLong(BatchEntry::textLength).sum(),
-                () -> binders.stream().map(Supplier::get).toList(),
-                bound -> BatchPlan.executeAll(attempt, type, bound));
+                textLength,
+                () -> bindTextEntries(entries, bound),
+                all -> BatchPlan.executeAll(attempt, type, all));
     }
 
-    /**
-     * A statement of a BATCH request.
-     *
-     * @param textLength 0 if it is prepared
-     * @param resolver runs on the loop, once per attempt, and returns a binder that may run on any thread
-     */
-    private record BatchEntry(int textLength, Supplier<Supplier<BoundStatement>> resolver) {}
+    /** A statement of a BATCH request. */
+    private sealed interface BatchEntry {}
+
+    private record PreparedEntry(StatementId id, byte[] @Nullable [] values) implements BatchEntry {}
+
+    private record TextEntry(String text, @Nullable String keyspaceName, byte[] @Nullable [] values)
+            implements BatchEntry {}
 
     private BatchEntry readBatchEntry(ByteReader body) {
         return switch (body.readUnsignedByte()) {
-            case TEXT_ENTRY -> {
-                String text = Wire.readLongString(body);
-                String keyspaceName = session.getKeyspaceName();
-                byte[] @Nullable [] values = QueryOptions.readValues(body, null);
-                yield new BatchEntry(
-                        text.length(), () -> () -> statements.bindSimple(text, keyspaceName, values, List.of()));
-            }
-            case PREPARED_ENTRY -> {
-                StatementId id = StatementId.read(body);
-                byte[] @Nullable [] values = QueryOptions.readValues(body, null);
-                yield new BatchEntry(0, () -> {
-                    CompiledStatement statement = preparedIds.requireStatement(id, false, true);
-                    preparedIds.checkFields(id, statement, statement.bind(values, List.of()), true);
-                    return () -> new BoundStatement(statement.plan(), values);
-                });
-            }
+            case TEXT_ENTRY ->
+                new TextEntry(
+                        Wire.readLongString(body), session.getKeyspaceName(), QueryOptions.readValues(body, null));
+            case PREPARED_ENTRY -> new PreparedEntry(StatementId.read(body), QueryOptions.readValues(body, null));
             default -> throw CqlException.protocol("Unknown kind of batch entry");
         };
+    }
+
+    private BoundStatement bindPreparedEntry(PreparedEntry entry) {
+        CompiledStatement statement = preparedIds.requireStatement(entry.id(), false, true);
+        preparedIds.checkFields(entry.id(), statement, statement.bind(entry.values(), List.of()), true);
+        return new BoundStatement(statement.plan(), entry.values());
+    }
+
+    /** Completes bound, which has the prepared entries already. It may run on any thread. */
+    private List<BoundStatement> bindTextEntries(List<BatchEntry> entries, BoundStatement[] bound) {
+        for (int index = 0; index < bound.length; index++) {
+            if (entries.get(index) instanceof TextEntry entry) {
+                bound[index] = statements.bindSimple(entry.text(), entry.keyspaceName(), entry.values(), List.of());
+            }
+        }
+        return Arrays.asList(bound);
     }
 }

@@ -269,17 +269,19 @@ public final class ReplicaServer {
         void start(Fence fence, ReplicaRead request) {
             int expectedBytes = request.expectedRows().length;
             long byteCount = (long) request.command().reservedBytes() + expectedBytes;
-            if (expectedBytes > MAX_WAITING_REQUEST_BYTES && !reservation.tryResize(byteCount)) {
+            if (reservation.tryResize(byteCount)) {
+                replica.read(fence, request, this);
+            } else if (expectedBytes > MAX_WAITING_REQUEST_BYTES) {
                 respond(ReplicaStatus.OVERLOADED, 0);
-                return;
+            } else {
+                shard.loop().requireSuccess(reservation.acquire(byteCount).thenRun(() -> {
+                    if (isOverdue()) {
+                        respond(ReplicaStatus.OVERLOADED, 0);
+                    } else {
+                        replica.read(fence, request, this);
+                    }
+                }));
             }
-            shard.loop().requireSuccess(reservation.resizeOrAcquire(byteCount).thenRun(() -> {
-                if (isOverdue()) {
-                    respond(ReplicaStatus.OVERLOADED, 0);
-                } else {
-                    replica.read(fence, request, this);
-                }
-            }));
         }
 
         @Override

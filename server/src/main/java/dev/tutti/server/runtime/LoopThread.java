@@ -292,7 +292,9 @@ final class LoopThread {
 
     private void runTasks() {
         long startNanos = System.nanoTime();
-        loops.forEach(this::runLocalTasks);
+        for (NettyEventLoop loop : loops) {
+            runLocalTasks(loop);
+        }
         for (int round = 0;
                 matchesAnyLoop(NettyEventLoop::hasLocalTasks)
                         && (round < MIN_TASK_ROUND_COUNT || System.nanoTime() - startNanos < TASK_BUDGET_NANOS);

@@ -3,6 +3,7 @@ package dev.tutti.server.runtime;
 import dev.tutti.core.runtime.Clock;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -10,6 +11,7 @@ import java.time.Instant;
 /** The machine's clocks. */
 final class SystemClock implements Clock {
     private static final Path SCHEDULER_STATISTICS = Path.of("/proc/thread-self/schedstat");
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     @Override
     public long getWallMicros() {
@@ -47,6 +49,6 @@ final class SystemClock implements Clock {
 
     @Override
     public long getThreadCpuNanos() {
-        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        return THREADS.getCurrentThreadCpuTime();
     }
 }

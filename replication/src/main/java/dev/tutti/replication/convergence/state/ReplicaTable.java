@@ -146,9 +146,11 @@ public final class ReplicaTable {
     }
 
     public int countReplicas(Predicate<ReplicaState> filter) {
-        return keyspaces.stream()
-                .mapToInt(keyspace -> keyspace.countReplicas(filter))
-                .sum();
+        int count = 0;
+        for (KeyspaceReplicas keyspace : keyspaces) {
+            count += keyspace.countReplicas(filter);
+        }
+        return count;
     }
 
     /** Returns whether any replica holds requests back until a round has started its bootstrap. */

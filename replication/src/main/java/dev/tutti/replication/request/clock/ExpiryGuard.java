@@ -1,6 +1,7 @@
 package dev.tutti.replication.request.clock;
 
 import dev.tutti.cluster.time.ClockStep;
+import dev.tutti.cluster.time.RequestTime;
 import dev.tutti.cluster.time.TimeService;
 import dev.tutti.core.data.AtomCursor;
 import dev.tutti.core.data.ReadResult;
@@ -23,9 +24,10 @@ public record ExpiryGuard(long minSeconds, long nowSeconds, long maxSeconds) {
             "no peer has confirmed this node's clock recently, or since it jumped, so it cannot tell whether a value's TTL has ended");
 
     /** Returns null if the clock is certain. */
-    public static @Nullable ExpiryGuard create(long nowSeconds, TimeService time) {
-        long uncertaintyMicros = time.getUncertaintyMicros();
-        ClockStep step = time.getClockStep();
+    public static @Nullable ExpiryGuard create(long nowSeconds, TimeService timeService) {
+        RequestTime time = timeService.readRequestTime();
+        long uncertaintyMicros = time == null ? timeService.getUncertaintyMicros() : time.uncertaintyMicros();
+        ClockStep step = time == null ? ClockStep.NONE : time.step();
         if (uncertaintyMicros == 0 && step.isTolerated()) {
             return null;
         }

@@ -112,14 +112,7 @@ public final class ShardRouter implements DataService {
         if (shard == homeShard) {
             link.coordinator.writes().write(mutation, time, clockDependency, consistency, callback);
         } else {
-            link.outbound.execute(() -> link.coordinator
-                    .writes()
-                    .write(
-                            mutation,
-                            time,
-                            clockDependency,
-                            consistency,
-                            new ReturningCallback<>(link.inbound, callback)));
+            link.outbound.execute(new RoutedWrite(link, mutation, time, clockDependency, consistency, callback));
         }
     }
 
@@ -153,9 +146,7 @@ public final class ShardRouter implements DataService {
         if (shard == homeShard) {
             link.coordinator.reads().read(command, rangeScan, binding, consistency, callback);
         } else {
-            link.outbound.execute(() -> link.coordinator
-                    .reads()
-                    .read(command, rangeScan, binding, consistency, new ReturningCallback<>(link.inbound, callback)));
+            link.outbound.execute(new RoutedRead(link, command, rangeScan, binding, consistency, callback));
         }
     }
 
@@ -212,10 +203,57 @@ public final class ShardRouter implements DataService {
         return Shards.getShard(Tokens.getRange(key.token(), rangeCount), links.length);
     }
 
+    // These tasks are records, because under the launcher's flags creating a lambda that captures values is a native
+    // call.
+
+    private record RoutedWrite(
+            Link link,
+            Mutation mutation,
+            RequestTime time,
+            ClockDependency clockDependency,
+            ConsistencyLevel consistency,
+            RequestCallback<WriteAcknowledgement> callback)
+            implements Runnable {
+        @Override
+        public void run() {
+            link.coordinator
+                    .writes()
+                    .write(
+                            mutation,
+                            time,
+                            clockDependency,
+                            consistency,
+                            new ReturningCallback<>(link.inbound, callback));
+        }
+    }
+
+    private record RoutedRead(
+            Link link,
+            ReadCommand command,
+            @Nullable RangeScanScope rangeScan,
+            @Nullable ReplicaBinding binding,
+            ConsistencyLevel consistency,
+            RequestCallback<ReadResult> callback)
+            implements Runnable {
+        @Override
+        public void run() {
+            link.coordinator
+                    .reads()
+                    .read(command, rangeScan, binding, consistency, new ReturningCallback<>(link.inbound, callback));
+        }
+    }
+
+    private record ReturnedResult<T>(RequestCallback<T> callback, T result) implements Runnable {
+        @Override
+        public void run() {
+            callback.onSuccess(result);
+        }
+    }
+
     private record ReturningCallback<T>(Executor inbound, RequestCallback<T> callback) implements RequestCallback<T> {
         @Override
         public void onSuccess(T result) {
-            inbound.execute(() -> callback.onSuccess(result));
+            inbound.execute(new ReturnedResult<>(callback, result));
         }
 
         @Override
