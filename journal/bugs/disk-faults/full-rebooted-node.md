@@ -16,6 +16,8 @@ an unconfirmed one answers that. The merge then has what the proof by all peers 
 all peers have checked its log position and its watermark, the acceptors have confirmed its epoch, and its directory is no copy.
 Its acknowledgements count by then, so it also counts as a holder of the result, and joins read repairs.
 
+On three real nodes, two were restarted without their markers and with a reserve above the disk's size, after missing 20,000 writes. All 300 earlier rows were read at QUORUM through two coordinators.
+
 **Rejected.** A status by which the replica offers such an answer would spare the second attempt of a read that is bound to fail. It needs a feature gate, whereas 052ba24f ignores the flag.
 
 **Cost.** Such a read takes a second round trip. A read that two replicas refuse for another reason is refused twice before it fails.

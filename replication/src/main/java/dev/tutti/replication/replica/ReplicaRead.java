@@ -53,7 +53,7 @@ public record ReplicaRead(
      */
     public static final int ACCEPTS_UNCONFIRMED = 256;
 
-    /** The read needs an answer from every member of the replica set, so one with an unconfirmed disk may give its own. */
+    /** The read needs an answer from every replica but the learners, so one with an unconfirmed disk may give its own. */
     public static final int NEEDS_ALL_REPLICAS = 512;
 
     public ReplicaRead(

@@ -83,7 +83,8 @@ record QuorumCalculator(ClusterMetadata metadata, KeyspaceMetadata keyspace) {
         IntStream.range(0, spareCounts.length)
                 .filter(range -> spareCounts[range] < 0 && spareCountsWithAll[range] >= 0)
                 .filter(range -> IntStream.of(keyspace.replicaSets().get(range).members())
-                        .allMatch(nodeId -> test.counts(nodeId, range)))
+                        .allMatch(nodeId -> test.counts(nodeId, range)
+                                || keyspace.replicaSets().get(range).isLearner(nodeId)))
                 .forEach(range -> spareCounts[range] = 0);
     }
 

@@ -110,7 +110,7 @@ public record ReplicaEligibility(ReplicaTable table, RollbackDetector rollbacks)
     }
 
     /**
-     * Returns whether an unconfirmed replica may answer a read that all members answer. That read sees what the replica would
+     * Returns whether an unconfirmed replica may answer a read that all members but the learners answer. That read sees what the replica would
      * pull to confirm its disk. Each peer has checked the disk and the watermark, so it has no atom that they have purged. Its
      * acknowledgements count, so it also counts as a holder of the result.
      */
@@ -119,8 +119,8 @@ public record ReplicaEligibility(ReplicaTable table, RollbackDetector rollbacks)
                 && replica.getState() == ReplicaState.UNCONFIRMED
                 && canAcknowledge(replica.keyspace.keyspaceId, replica.range)
                 && !rollbacks.mayHaveLostEpoch()
-                && replica.getLinks().stream()
-                        .allMatch(link -> link.peer.hasRecordedStart() && link.isReportedAs(SourceFlags.PULLABLE));
+                && ReadinessRules.holdsForVoters(
+                        replica, link -> link.peer.hasRecordedStart() && link.isReportedAs(SourceFlags.PULLABLE));
     }
 
     public boolean canReadWithAllPeers(int keyspaceId, int range) {
