@@ -9,6 +9,7 @@ import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.Rpc;
 import dev.tutti.replication.convergence.Convergence;
 import dev.tutti.replication.convergence.recovery.NodeDisk;
+import dev.tutti.replication.convergence.state.RangeReplica;
 import dev.tutti.replication.hints.HintService;
 import dev.tutti.replication.replica.Replica;
 import dev.tutti.replication.replica.ReplicaServer;
@@ -27,7 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 
 /** The parts of a node that run on one shard loop. */
 record DataShard(ShardContext context, Coordinator coordinator, TransactionCoordinator transactions) {
@@ -72,14 +72,16 @@ record DataShard(ShardContext context, Coordinator coordinator, TransactionCoord
         var held = new ArrayList<HeldRanges>();
         for (KeyspaceMetadata keyspace : metadata.getKeyspaces()) {
             var ranges = new BitSet();
-            IntStream.range(0, metadata.getRangeCount())
-                    .filter(range -> keyspace.replicaSets().get(range).isCurrent(nodeId)
-                            && context.eligibility().canRead(keyspace.id(), range))
-                    .forEach(ranges::set);
             var rebuildingRanges = new BitSet();
-            IntStream.range(0, metadata.getRangeCount())
-                    .filter(range -> context.eligibility().isRebuilding(keyspace.id(), range))
-                    .forEach(rebuildingRanges::set);
+            // This runs rarely, so each lambda would first be linked on the loop, which takes about a millisecond.
+            for (RangeReplica replica : context.eligibility().listReplicas(keyspace.id())) {
+                int range = replica.range;
+                ranges.set(
+                        range,
+                        keyspace.replicaSets().get(range).isCurrent(nodeId)
+                                && context.eligibility().canRead(keyspace.id(), range));
+                rebuildingRanges.set(range, context.eligibility().isRebuilding(keyspace.id(), range));
+            }
             held.add(new HeldRanges(
                     keyspace.id(), metadata.getEpoch(), ranges.toByteArray(), rebuildingRanges.toByteArray()));
         }

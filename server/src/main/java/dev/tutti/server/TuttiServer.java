@@ -414,7 +414,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, StartupLis
             var _ = WarmUp.run(
                     configuration,
                     demand,
-                    WarmUp.computeDeadlineNanos(configuration, demand, startNanos),
+                    WarmUp.computeDeadlineNanos(configuration, demand, startNanos, System.nanoTime()),
                     dataDirectory.getPath().resolve("warm-up"),
                     () -> stopSignal.isRaised() || state != ProcessState.STARTING);
         }

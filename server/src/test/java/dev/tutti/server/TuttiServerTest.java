@@ -301,8 +301,18 @@ class TuttiServerTest {
         Configuration longTimeout = configuration.withOverrides(Map.of("warm_up_timeout", "100s"));
 
         assertThat(List.of(new Demand(1, false), new Demand(0, true), new Demand(1, true), new Demand(1e6, false)))
-                .map(demand -> TimeUnit.NANOSECONDS.toSeconds(WarmUp.computeDeadlineNanos(longTimeout, demand, 0)))
+                .map(demand -> TimeUnit.NANOSECONDS.toSeconds(WarmUp.computeDeadlineNanos(longTimeout, demand, 0, 0)))
                 .containsExactly(40L, 40L, 100L, 100L);
+    }
+
+    @Test
+    void countsAShareOfTheTimeoutFromTheStartOfTheWarmUp() {
+        Configuration longTimeout = configuration.withOverrides(Map.of("warm_up_timeout", "100s"));
+
+        assertThat(List.of(10L, 70L))
+                .map(nowSeconds -> TimeUnit.NANOSECONDS.toSeconds(WarmUp.computeDeadlineNanos(
+                        longTimeout, new Demand(0, false), 0, TimeUnit.SECONDS.toNanos(nowSeconds))))
+                .containsExactly(50L, 100L);
     }
 
     @Test

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -34,6 +35,9 @@ public final class RackOutage implements ClusterControl, AutoCloseable {
     /** By address, the end of the last stall that has been read. */
     private final Map<String, Long> stallEndMicros = new HashMap<>();
 
+    /** When the restarted nodes had opened their client ports. No request waits for them before that. */
+    private volatile long restartEndMicros;
+
     public RackOutage(LocalCluster cluster, PrintWriter output) {
         this.cluster = cluster;
         this.output = output;
@@ -51,7 +55,9 @@ public final class RackOutage implements ClusterControl, AutoCloseable {
     @Override
     public void restart() throws IOException, InterruptedException {
         output.println("Restarting " + rack + ". No repair command is given.");
+        restartEndMicros = Long.MAX_VALUE;
         LocalCluster.start(cluster.getRack(rack));
+        restartEndMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
     }
 
     @Override
@@ -131,6 +137,10 @@ public final class RackOutage implements ClusterControl, AutoCloseable {
                 for (Stall stall :
                         nodeClient.call(AdminEndpoint.STALLS, request).stalls()) {
                     stallEndMicros.merge(node.getAddress(), stall.computeEndMicros(), Math::max);
+                    // A node that warms up stalls all the time, which would hide the real causes.
+                    if (node.getRack().equals(rack) && stall.computeEndMicros() < restartEndMicros) {
+                        continue;
+                    }
                     result.add(new ObservedStall(
                             describeStall(node, stall),
                             stall.startMicros(),

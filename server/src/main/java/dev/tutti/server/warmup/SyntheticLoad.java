@@ -20,6 +20,9 @@ final class SyntheticLoad {
     private static final int OTHER_REQUESTS_PER_SIMPLE_STATEMENT = 8;
     private static final int STATEMENTS_PER_BATCH_STATEMENT = 3;
 
+    /** Each page is a round trip in which the other requests wait. */
+    private static final int BATCHES_PER_PAGED_READ = 4;
+
     /** What a driver reads when it moves its control connection, as it does when that connection's node fails. */
     private static final List<String> METADATA_TABLES = List.of(
             "system.local WHERE key = 'local'",
@@ -95,7 +98,9 @@ final class SyntheticLoad {
                 .prepare(drawStatement(batchCount % 2 == 0 ? commonStatements : otherStatements)
                         .statement()
                         .text());
-        clients.getFirst().readPages(bindValues(drawStatement(pagedReads)));
+        if (batchCount % BATCHES_PER_PAGED_READ == 0) {
+            clients.getFirst().readPages(bindValues(drawStatement(pagedReads)));
+        }
         timestampMicros = Math.max(timestampMicros, System.currentTimeMillis() * 1_000);
         int batchSize = 1 + SyntheticValue.drawSkewed(random, MAX_BATCH_SIZE);
         for (PipelinedClient client : clients) {

@@ -66,12 +66,17 @@ public final class WarmUp {
                 && Runtime.getRuntime().availableProcessors() > 1;
     }
 
-    /** Returns the monotonic time at which a node that started at startNanos must stop preparing for clients. */
-    public static long computeDeadlineNanos(Configuration configuration, Demand demand, long startNanos) {
+    /**
+     * Returns the monotonic time at which a node that started at startNanos must stop preparing for clients. A share of
+     * the timeout counts from nowNanos, so that the wait for the cluster does not cut the rehearsals short.
+     */
+    public static long computeDeadlineNanos(
+            Configuration configuration, Demand demand, long startNanos, long nowNanos) {
         double timeoutShare = demand.isJoining() && demand.needsCompiledCode()
                 ? 1
                 : Math.clamp(demand.requestsPerSecond() / FULL_LOAD_REQUESTS_PER_SECOND, IDLE_TIMEOUT_SHARE, 1);
-        return startNanos + (long) (configuration.node().warmUpTimeoutNanos() * timeoutShare);
+        long timeoutNanos = configuration.node().warmUpTimeoutNanos();
+        return startNanos + Math.min(timeoutNanos, nowNanos - startNanos + (long) (timeoutNanos * timeoutShare));
     }
 
     /**

@@ -10,6 +10,7 @@ import dev.tutti.replication.convergence.state.ReplicaState.Step;
 import dev.tutti.replication.convergence.state.ReplicaTable;
 import dev.tutti.replication.convergence.state.SourceFlags;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -158,6 +159,12 @@ public record ReplicaEligibility(ReplicaTable table, RollbackDetector rollbacks)
     public boolean isRebuilding(int keyspaceId, int range) {
         RangeReplica replica = table.getReplica(keyspaceId, range);
         return replica != null && replica.getPhase() == Phase.REBUILDING;
+    }
+
+    /** Returns this shard's replicas of the keyspace. No other range counts for anything. */
+    public List<RangeReplica> listReplicas(int keyspaceId) {
+        KeyspaceReplicas keyspace = table.getKeyspace(keyspaceId);
+        return keyspace == null ? List.of() : keyspace.getReplicas();
     }
 
     /** Returns the {@link SourceFlags} that peers are told. */
