@@ -191,7 +191,8 @@ public final class Convergence {
 
     /**
      * Completes once every range answers reads, or else after the few seconds in which reachable peers confirm a
-     * restarted replica without a backlog. A node waits for this before it opens its client port.
+     * restarted replica without a backlog. Pulling a backlog prolongs the wait, up to a limit. A node waits for this before
+     * it opens its client port, because coordinating would take the processors that its catch-up needs.
      */
     public CompletableFuture<Void> waitUntilReadable() {
         CompletableFuture<Void> result = waiters.waitUntilReadable();
@@ -424,6 +425,9 @@ public final class Convergence {
         uncheckedNodes.publishNodes();
         rollbacks.startEpochConfirmationIfNeeded();
         coverage.startConfirmationIfNeeded();
+        if (pulls.isPullingBacklog()) {
+            waiters.recordCatchUp();
+        }
         waiters.completeWaiters();
         readiness.reportBootstraps();
         discarder.quarantineUnreadableFilesIfRebuilt();

@@ -23,6 +23,9 @@ final class ProgressWaiters {
     /** A wait for a majority fails after this many round timeouts. */
     private static final int MAJORITY_TIMEOUT_COUNT = 10;
 
+    /** A catch-up prolongs the wait for readability to at most this many confirmation timeouts. */
+    private static final int MAX_CONFIRMATION_TIMEOUT_COUNT = 20;
+
     /** @param ranges those that are still awaited */
     private record MajorityWaiter(long startNanos, int keyspaceId, BitSet ranges, CompletableFuture<Void> future) {}
 
@@ -31,10 +34,12 @@ final class ProgressWaiters {
     private final List<Waiter> repairWaiters = new ArrayList<>();
     private final List<Waiter> readWaiters = new ArrayList<>();
     private final List<MajorityWaiter> majorityWaiters = new ArrayList<>();
+    private long lastCatchUpNanos;
 
     ProgressWaiters(ConvergenceContext context, ReplicaTable table) {
         this.context = context;
         this.table = table;
+        lastCatchUpNanos = context.getNowNanos();
     }
 
     boolean isRepairRequested() {
@@ -63,6 +68,13 @@ final class ProgressWaiters {
                 context.getNowNanos(), keyspaceId, (BitSet) ranges.clone(), new CompletableFuture<>());
         majorityWaiters.add(waiter);
         return waiter.future();
+    }
+
+    /** Call this at every tick during a pull of a backlog. A full disk repeats such pulls without ever catching up. */
+    void recordCatchUp() {
+        if (!context.storageHealth().isDiskFull()) {
+            lastCatchUpNanos = context.getNowNanos();
+        }
     }
 
     void completeWaiters() {
@@ -141,7 +153,10 @@ final class ProgressWaiters {
     }
 
     private void completeReadWaiter(Waiter waiter) {
-        if (context.getNowNanos() - waiter.startNanos() >= context.settings().getConfirmationTimeoutNanos()
+        long timeoutNanos = context.settings().getConfirmationTimeoutNanos();
+        long waitedNanos = context.getNowNanos() - waiter.startNanos();
+        if (Math.min(waitedNanos, context.getNowNanos() - lastCatchUpNanos) >= timeoutNanos
+                || waitedNanos >= MAX_CONFIRMATION_TIMEOUT_COUNT * timeoutNanos
                 || table.countReplicas(this::isAwaitingPeers) == 0) {
             waiter.future().complete(null);
         }

@@ -9,9 +9,11 @@ import dev.tutti.server.api.ClusterStatus.Availability;
 import dev.tutti.server.api.NodeReport;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -22,11 +24,14 @@ record QuorumCalculator(ClusterMetadata metadata, KeyspaceMetadata keyspace) {
         boolean counts(int nodeId, int range);
     }
 
-    /** @param reportsByNodeId the nodes that are up */
-    Availability computeAvailability(Map<Integer, NodeReport> reportsByNodeId) {
+    /** @param presumedNodeIds nodes without a report that count with all their ranges */
+    Availability computeAvailability(Map<Integer, NodeReport> reportsByNodeId, Set<Integer> presumedNodeIds) {
         var unreadable = new HashMap<Integer, BitSet>();
         var unreadableWithAllPeers = new HashMap<Integer, BitSet>();
         var unwritable = new HashMap<Integer, BitSet>();
+        for (Map<Integer, BitSet> rangesByNodeId : List.of(unreadable, unreadableWithAllPeers, unwritable)) {
+            presumedNodeIds.forEach(nodeId -> rangesByNodeId.put(nodeId, new BitSet()));
+        }
         reportsByNodeId.forEach((nodeId, report) -> {
             BitSet nodeUnreadable = unreadable.computeIfAbsent(nodeId, _ -> new BitSet());
             BitSet nodeUnreadableWithAllPeers = unreadableWithAllPeers.computeIfAbsent(nodeId, _ -> new BitSet());

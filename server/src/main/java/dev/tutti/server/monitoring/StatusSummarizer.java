@@ -53,8 +53,20 @@ final class StatusSummarizer {
         Map<Integer, NodeReport> reportsByNodeId = indexReports(metadata, members);
         List<NodeReport> reports = getReports(members);
         List<Availability> keyspaces = metadata.getKeyspaces().stream()
-                .map(keyspace -> new QuorumCalculator(metadata, keyspace).computeAvailability(reportsByNodeId))
+                .map(keyspace ->
+                        new QuorumCalculator(metadata, keyspace).computeAvailability(reportsByNodeId, Set.of()))
                 .toList();
+        Set<Integer> silentNodeIds = members.stream()
+                .filter(member -> member.isUp() && member.report() == null)
+                .flatMap(member -> Stream.ofNullable(metadata.getNodeByAddress(member.address())))
+                .map(NodeInfo::id)
+                .collect(Collectors.toSet());
+        boolean dependsOnSilentNodes = keyspaces.stream().anyMatch(keyspace -> keyspace.spareReplicaCount() < 0)
+                && metadata.getKeyspaces().stream()
+                        .allMatch(keyspace -> new QuorumCalculator(metadata, keyspace)
+                                        .computeAvailability(reportsByNodeId, silentNodeIds)
+                                        .spareReplicaCount()
+                                >= 0);
         List<String> acceptors = metadata.getAcceptorIds().stream()
                 .map(nodeId -> metadata.requireNode(nodeId).address())
                 .toList();
@@ -75,7 +87,7 @@ final class StatusSummarizer {
                 reportingAddress,
                 metadata.getEpoch(),
                 metadata.getProtocolVersion(),
-                Verdicts.judgeCluster(total, keyspaces, members, moves, !warnings.isEmpty()),
+                Verdicts.judgeCluster(total, keyspaces, members, moves, !warnings.isEmpty(), dependsOnSilentNodes),
                 keyspaces,
                 total,
                 racks,

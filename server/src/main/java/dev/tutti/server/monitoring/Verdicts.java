@@ -31,12 +31,14 @@ final class Verdicts {
 
     private Verdicts() {}
 
+    /** @param dependsOnSilentNodes whether only nodes that are up, but did not report, are missing for some quorum */
     static Verdict judgeCluster(
             Summary total,
             List<Availability> keyspaces,
             List<MemberStatus> members,
             List<Transfer> moves,
-            boolean hasWarnings) {
+            boolean hasWarnings,
+            boolean dependsOnSilentNodes) {
         List<NodeReport> reports = StatusSummarizer.getReports(members);
         double failureShare =
                 (double) total.failuresPerSecond() / Math.max(1, total.requestsPerSecond() + total.failuresPerSecond());
@@ -63,7 +65,9 @@ final class Verdicts {
 
         boolean isFailing = failureShare >= MIN_OUTAGE_FAILURE_SHARE;
         var sentences = new ArrayList<String>();
-        sentences.add(outage.map(cause -> "QUORUM is not served: " + cause + ".")
+        sentences.add(outage.map(cause -> dependsOnSilentNodes
+                        ? "QUORUM depends on nodes that are not reporting. Without them, " + cause + "."
+                        : "QUORUM is not served: " + cause + ".")
                 .orElse(isFailing ? "QUORUM has its replicas." : "QUORUM is served."));
         sentences.addAll(faults);
         sentences.addAll(describeRingChanges(members));

@@ -18,6 +18,7 @@ import dev.tutti.server.api.ClusterStatus;
 import dev.tutti.server.api.ClusterStatus.Severity;
 import dev.tutti.server.api.ClusterStatus.Verdict;
 import dev.tutti.server.api.HotPartition;
+import dev.tutti.server.api.MemberStatus;
 import dev.tutti.server.api.NodeReport;
 import dev.tutti.server.api.NodeReport.Traffic;
 import dev.tutti.server.api.ProcessState;
@@ -48,6 +49,22 @@ class StatusSummarizerTest {
                         Severity.OUTAGE,
                         "QUORUM is not served: 50.0% of zolt cannot be read and 50.0% cannot be written. rack1, 10.0.0.1 in rack2 are down (3 of 6 nodes).",
                         "Whether all copies agree is unknown, because some are unreachable or not ready."));
+    }
+
+    @Test
+    void declaresNoOutageForNodesThatAreUpButReportLate() {
+        List<MemberStatus> members = summarize(cluster, node -> node.id() % 3 == 0 ? null : IDLE).nodes().stream()
+                .map(member -> member.address().equals("10.0.0.1")
+                        ? new MemberStatus(
+                                member.address(), member.hostId(), member.rack(), "NORMAL", true, false, 0.5, null)
+                        : member)
+                .toList();
+
+        assertThat(StatusSummarizer.summarize("10.0.0.2", cluster, members, List.of())
+                        .verdict()
+                        .headline())
+                .startsWith(
+                        "QUORUM depends on nodes that are not reporting. Without them, 50.0% of zolt cannot be read");
     }
 
     @Test

@@ -129,6 +129,10 @@ public final class PullScheduler {
         return bootstrapProgress;
     }
 
+    public boolean isPullingBacklog() {
+        return Objects.requireNonNull(lanes.get(LaneKind.BACKLOG)).runningPullCount > 0;
+    }
+
     /** Returns the progress of pulling what was missed during an absence. */
     public TransferProgress getCatchUpProgress() {
         return catchUpProgress;
