@@ -1,6 +1,65 @@
 # Where the time goes at full size
 
-## The question
-
 Three nodes on one machine share a disk and have two peers each. What limits the main job on 150 machines, at Zolt's 5.5 million operations/s, with data ten times memory,
-through a rack's outage and its catch-up? Six servers rehearse the scripts and give the time that loading takes.
+through a rack's outage and its catch-up?
+
+## Method
+
+| | Zolt | This run |
+|---|---|---|
+| Nodes | 150 of 8 cores | 150 virtual machines of 8 vCPUs (AMD EPYC, family 25), in three racks. Four shards each |
+| Data | 300 GB a node | 13.2 GB a node, 2 TB and 20.4 billion rows in all. The disks have 32 GiB |
+| Memory | A tenth of the data | 1,200 MiB with the page cache, and a heap of 700 MiB |
+| Load | 5.5 million operations/s | The same: aged `zolt` rows, Zipf keys, QUORUM, fsync |
+| Clients | Other machines | **One generator on each node's machine.** Fifty further machines could not be started |
+| Network | A data center's | Tunnels in user space, with a round trip of 3 ms when idle and 15 ms under the load |
+
+So no request can take under 5 ms here. The run shows where the processors' time goes and which nodes are last. It does not judge the latency target.
+
+`tutti cluster write-files` loaded the data. Through CQL, six of these machines took 18,000 batches a second, which would have needed 50 minutes.
+`bench/sample-machine` recorded each machine once a second, and `bench/summarize-fleet` made the figures. A rack was killed after 85 s of load, and restarted 60 s later.
+
+## Run 1: the server of commit ca92202b
+
+One run. No answer was wrong, and `tutti verify` found all copies identical afterwards. Times are for half of the machines, for 90%, and for the last one.
+Shares are of the median machine's eight processors. "Sending" is the kernel and the tunnel outside the JVMs. A thread never blocks for the disk, so that column has the device's mean time for a read.
+
+| Phase | Limit, and how it is counted | Half; 90%; last | Computing: node; generator | Sending | Disk | Waiting | Why the last were last |
+|---|---|---|---|---|---|---|---|
+| A request, healthy | 30 ms: two bare round trips under the load, and one disk read | Typical 58 ms; slowest 1% 313 ms | 38%; 18% | 18% | 19,000 reads/s of 0.8 ms | 17% idle, 4% stolen. Shards waited 1.2 cores for their own processors | Preemption caused 66% of the slow requests, the collector 16%, queues 10%. A tenth of the machines lost over 1.6 cores to the hypervisor |
+| A request, rack down | The same | Typical 1.2 s; **32% are refused or not sent** | 38%; 25% | 18% | 21,000 reads/s of 0.8 ms | 12% idle, 4% stolen. The shards ran or were runnable 88% of the time | The survivors were full at 3.74 million operations/s, two thirds of the healthy rate. Drivers' retries of refusals took more processor time |
+| The rack is known down | 1 s: one probe period | 9.0; 9.1; 9.1 s | | | | For the failure detector's timeout. Requests avoid the rack at once | No tail |
+| It is excluded | 19 s: that, and the fixed delay of 10 s | 22; 22; 22 s | | | | For that delay and one epoch | No tail |
+| Restart, until the admin port answers | 5 s: a start on an idle machine | 9; 11; 20 s | The compiler and class loading | | | For processors | Four cores were stolen |
+| Restart, until the copies agree | 12 s: the start, 3 s to close and compare timestamps, and 22 MB at 90 MB/s | 22; **57; 118 s** | 40%; 28% | 14% | 2,400 reads/s | 14% idle. Catch-up threads ran 0.4 cores and waited 3 to 4 for a processor | The last four lost 3.3 to 4.4 cores. They opened their client ports after 34 s, and then caught up nothing until the overload ended |
+| Restart, until the client port is open | 12 s | 28; 30; 34 s | The warm-up and the compiler took 1.7 cores | | | For the warm-up's timeout | Four cores were stolen |
+| `tutti verify`, idle | 92 s: the time in which the median machine wrote the same files | 167 s in all | 44% | | 90 MB/s | Each shard hashes on one thread | |
+
+With uniform keys and 1,000 requests in flight for each generator, the healthy cluster served 3.8 million operations/s.
+
+A healthy node spent 82 µs on an operation: 60 in the shards, 10 in the collector, 4 in the log, and 4 in background work. The limit is about 26 µs. That is 15 µs in memory and
+half a batched disk read of 5 µs, on processors that loaded the files 1.5 times slower than those of the rehearsal. **So the processors' time is three times its limit.**
+
+## A rehearsal with separate generators
+
+Six servers on faster processors had the same data and rate for each node, and two more machines ran the generators. One run.
+
+| | Healthy | Rack down | First 30 s of its return |
+|---|---|---|---|
+| Read p50; p99, in the median window, ms | 13; 38 | 14; 58 | 16; 293 |
+| Bare round trip: p50; p99, ms | 3.9; 16 | 2.9; 12 | 4.7; 50 |
+| A survivor's cores: shards; collector; idle | 2.0; 0.20; 3.4 | 2.5; 0.34; 3.3 | 2.4; 0.40; 2.7 |
+| Errors | 0 | 703 in flight at the kill | 20,654 `Overloaded` |
+
+The copies agreed 13 and 20 s after the restart. So with their own processors the survivors hold Zolt's rate, and the return is the hardest phase. The collector then caused most slow requests.
+
+## What follows
+
+| Finding | Kind | Action |
+|---|---|---|
+| A slow node that opens its client port starves its own catch-up. One received under 300 rows/s for 55 s while it refused 20,000 requests/s, and 20,000 rows/s once the overload had ended | The tail | The port stays closed while a backlog is pulled, for up to two minutes |
+| Shards wait for their pinned processors while others idle | Busy | See [the shards' threads](../design/shard-threads.md) |
+| A read's completion is the longest task: those over 1 ms took 0.35 cores in the outage | Busy | See [ten times memory](ten-times-memory.md) |
+| 45% of the Zipf reads were not confirmed from memory, because their partitions had just been written | Busy | None. The second replica has most of those in its cache: the disk reads per read were 0.7 |
+| The status said that QUORUM was not served for 14% of the keys, while overloaded nodes only reported late | A wrong report | It now says that QUORUM depends on nodes that are not reporting |
+| A cluster that starts cold under its full load refuses requests for 40 s, while its code is compiled | Busy | None. Nodes warm up only briefly if no peer has load |
