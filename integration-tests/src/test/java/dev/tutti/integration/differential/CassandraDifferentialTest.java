@@ -80,10 +80,17 @@ class CassandraDifferentialTest {
     /** Default timestamps order the appends to a list, so they rise here as a driver's do. */
     @Test
     void changesListsAndCountersLikeCassandra() throws IOException {
+        compareScriptWithRisingTimestamps("lists_and_counters.cql");
+    }
+
+    @Test
+    void appliesLoggedBatchesLikeCassandra() throws IOException {
+        compareScriptWithRisingTimestamps("logged_batches.cql");
+    }
+
+    private void compareScriptWithRisingTimestamps(String name) throws IOException {
         var timestamp = new AtomicLong(100);
-        compareScript(
-                "lists_and_counters.cql",
-                text -> new GeneratedStatement(text, List.of(), timestamp.addAndGet(2), 100, false));
+        compareScript(name, text -> new GeneratedStatement(text, List.of(), timestamp.addAndGet(2), 100, false));
     }
 
     private void compareScript(String name, Function<String, GeneratedStatement> createStatement) throws IOException {

@@ -47,6 +47,8 @@ final class BatchScenario {
         frontEnds = new FrontEnds(cluster, allowsSilentNodes);
         createTable(FIRST_TABLE, firstGraceSeconds);
         createTable(SECOND_TABLE, LONG_GRACE_SECONDS);
+        // The scan that follows the new epochs must not find the test's batch.
+        simulation.runFor(Duration.ofSeconds(5));
         simulation
                 .getNetwork()
                 .setDropFilter(message -> message.getRpcMethod().startsWith("hints.") || dropFilter.test(message));

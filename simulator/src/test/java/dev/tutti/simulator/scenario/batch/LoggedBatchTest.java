@@ -221,8 +221,9 @@ class LoggedBatchTest {
         batches.simulation.runFor(Duration.ofSeconds(25));
         batches.drop(BatchScenario::isRepair);
 
-        batches.waitForReplays();
+        batches.simulation.runFor(Duration.ofSeconds(10));
 
+        assertThat(BatchWorkload.findOpenEntry(batches.cluster)).isEmpty();
         assertThat(BatchWorkload.countAbandonedBatches(batches.cluster)).isZero();
         assertThat(batches.readValues(FIRST_TABLE, SECOND_TABLE)).containsExactly(1, 1);
     }
@@ -251,11 +252,11 @@ class LoggedBatchTest {
                 && message.target().address().equals(absent.getAddress())
                 && logWriteCount.incrementAndGet() > 1);
         assertThat(batches.start(QUORUM, BATCH).resultNow().isSuccess()).isTrue();
-        absent.getMachine().killProcess();
+        batches.scenario.isolateNode(absent);
         batches.simulation.runFor(Duration.ofSeconds(SHORT_GRACE_SECONDS));
         batches.drop(BatchScenario::isRepair);
 
-        absent.start();
+        batches.simulation.getNetwork().heal();
         batches.simulation.runFor(Duration.ofSeconds(15));
         batches.drop(_ -> false);
         batches.scenario.converge();
@@ -273,7 +274,7 @@ class LoggedBatchTest {
         batches.coordinator.getMachine().killProcess();
         batches.drop(_ -> false);
 
-        batches.waitForReplays();
+        batches.simulation.runFor(Duration.ofSeconds(8));
 
         assertThat(batches.readValues(FIRST_TABLE, SECOND_TABLE)).containsExactly(1, 1);
     }
