@@ -1,6 +1,8 @@
 package dev.tutti.server.api;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
@@ -12,7 +14,14 @@ import java.util.Objects;
 
 /** The JSON form of the admin API's records: one property per component. */
 public final class AdminJson {
-    private static final ObjectMapper MAPPER = JsonMapper.builder()
+    /** Fits the largest logged batch of a snapshot, in Base64. */
+    private static final int MAX_STRING_LENGTH = 48 << 20;
+
+    private static final ObjectMapper MAPPER = JsonMapper.builder(JsonFactory.builder()
+                    .streamReadConstraints(StreamReadConstraints.builder()
+                            .maxStringLength(MAX_STRING_LENGTH)
+                            .build())
+                    .build())
             .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
             .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
             .annotationIntrospector(new RequiredByDefaultIntrospector())
