@@ -121,6 +121,7 @@
 - [The independent fault check](reviews/independent-check.md)
 - [What the tests on real processes found](reviews/integration-tests.md)
 - [Test of lightweight transactions and forwarding](reviews/lightweight-transactions-test.md)
+- [Object mappers against Tutti and Cassandra](reviews/object-mappers.md)
 - [Testing the order of statements](reviews/ordering-test.md)
 - [Test of the admission gate, lossy links and the TLS accept loop](reviews/overload-test.md)
 - [Testing confirmed reads](reviews/read-confirmation-test.md)

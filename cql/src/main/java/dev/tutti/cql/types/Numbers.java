@@ -67,8 +67,8 @@ public final class Numbers {
                 new ByteWriter(Short.BYTES).writeShort(number.shortValue()).toByteArray();
             case INT -> Values.ofInt(number.intValue());
             case BIGINT, COUNTER -> Values.ofLong(number.longValue());
-            case FLOAT -> Values.ofInt(Float.floatToIntBits(number.floatValue()));
-            case DOUBLE -> Values.ofLong(Double.doubleToLongBits(number.doubleValue()));
+            case FLOAT -> Values.ofInt(Float.floatToRawIntBits(number.floatValue()));
+            case DOUBLE -> Values.ofLong(Double.doubleToRawLongBits(number.doubleValue()));
             case DECIMAL -> Values.ofDecimal(toDecimal(number));
             default -> toDecimal(number).toBigInteger().toByteArray();
         };
