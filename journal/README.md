@@ -46,6 +46,7 @@
 - [Lightweight transactions](design/lightweight-transactions.md)
 - [The paths of list elements](design/list-paths.md)
 - [The load generator and its checkers](design/load-generator.md)
+- [Logged batches](design/logged-batches.md)
 - [Logins by a whole fleet](design/login-storms.md)
 - [The memory budget](design/memory-budget.md)
 - [A merge's memory must not grow with its inputs](design/merge-memory.md)
