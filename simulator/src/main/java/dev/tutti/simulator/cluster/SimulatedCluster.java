@@ -284,7 +284,7 @@ public final class SimulatedCluster {
                                 && shard.convergence().getStatus().uncoveredRangeCount() == 0);
     }
 
-    /** Returns a range in which the node is a member but has no vote. */
+    /** Returns a range in which the node is a member and no learner, but has no vote. */
     public Optional<String> findRangeWithoutVote(SimulatedNode node) {
         if (!node.isServing()) {
             return Optional.of(node + " is not serving");
@@ -293,7 +293,10 @@ public final class SimulatedCluster {
         for (int range = 0; range < metadata.getRangeCount(); range++) {
             ShardContext shard = node.getDataNode().getShard(Shards.getShard(range, node.getShardCount()));
             for (KeyspaceMetadata keyspace : metadata.getKeyspaces()) {
-                if (keyspace.replicaSets().get(range).isMember(shard.cluster().getLocalNodeId())
+                ReplicaSet replicas = keyspace.replicaSets().get(range);
+                int nodeId = shard.cluster().getLocalNodeId();
+                if (replicas.isMember(nodeId)
+                        && !replicas.isLearner(nodeId)
                         && !shard.eligibility().canVote(keyspace.id(), range)) {
                     return Optional.of(
                             "a replica cannot vote: range=" + range + " of " + keyspace.name() + " at " + node);

@@ -261,7 +261,7 @@ class LearnerTest {
         assertThat(getReplicas(key).excluded()).containsExactly(dead.getNodeId());
     }
 
-    /** A demoted learner is whole, but lacks the write, which then only survivor has. */
+    /** A demoted learner is whole, but lacks the write. The damaged replica reaches no other peer. */
     @Test
     void doesNotRebuildFromDemotedLearner() {
         PartitionKey key = startJoin(MovePhase.PROMOTED);
@@ -271,7 +271,9 @@ class LearnerTest {
         scenario.simulation.runFor(SETTLING_TIME);
         network.setDropFilter(dropReports()
                 .or(HINTS)
-                .or(hasMethod("pull.open").and(message -> !isBetween(message, joiner, retained)))
+                .or(hasMethod("pull.open")
+                        .or(hasMethod("round"))
+                        .and(message -> !isBetween(message, joiner, retained) && !isBetween(message, retained, joiner)))
                 .or(dropRequestsTo(joiner)));
         scenario.writeToAll(key, scenario.createValue(0, 1));
 
