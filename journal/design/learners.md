@@ -30,3 +30,18 @@ The rejected options were judged by argument, and not built.
 ## Results
 
 `LearnerTest` stops a joiner and a replica together in each phase, by a kill, a power loss or a pause. The next request succeeds.
+
+Real processes: three nodes and a joiner on three shared cores, with `tutti bench record` at 200 QUORUM operations per second for 50 s, and one run per row.
+The Java driver was connected to the two surviving nodes. Both faults lasted about 15 s. `tutti bench check` found no wrong answer in any run.
+
+| Build | Faults | Failed, of about 10,500 recorded | End of the move |
+|---|---|---|---|
+| 052ba24f | The joiner is killed during its fill, and a replica 3 s later | 1,849, about half of those during the outage | `cancel-move` |
+| Learners | The same | 0 | `cancel-move` |
+| Learners | Both are killed together, just after the promotion | 0. The demotion followed the promotion by 0.45 s | `cancel-move` |
+| Learners | Both get SIGSTOP together, just after the promotion | 0. The requests that waited for the demotion took up to 0.9 s | The join ended after SIGCONT |
+
+## Cost
+
+A move has one more version, at which every pair of replicas pulls again. That is cheap while repair is current. In seed 78 of `OLD_DISKS`, with pages
+of 32 bytes, the replicas were minutes behind: a joint phase took 40 s, one snapshot took 150 s, and the seed missed the limit of three minutes.
