@@ -8,14 +8,19 @@ import static dev.tutti.simulator.scenario.batch.BatchScenario.SECOND_TABLE;
 import static dev.tutti.simulator.scenario.batch.BatchScenario.formatBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.cluster.ClusterSettings;
 import dev.tutti.cluster.metadata.InternalTable;
 import dev.tutti.core.runtime.MessageType;
 import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.replication.DataNode;
 import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.simulator.Layouts;
 import dev.tutti.simulator.batch.BatchWorkload;
 import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.simulator.scenario.Scenario;
+import dev.tutti.simulator.statement.CqlClient;
 import dev.tutti.simulator.statement.CqlResponse;
+import dev.tutti.simulator.statement.FrontEnds;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
@@ -277,6 +282,42 @@ class LoggedBatchTest {
         batches.simulation.runFor(Duration.ofSeconds(8));
 
         assertThat(batches.readValues(FIRST_TABLE, SECOND_TABLE)).containsExactly(1, 1);
+    }
+
+    @Test
+    void refusesBatchesUntilAllNodesAreUpgraded() {
+        var upgrading = new Scenario(1, Layouts.createFixedLayout(3, 3, 5).withMaxProtocolVersion(4));
+        CqlClient client = upgrading.connectClient(0);
+        upgrading.executeStatement(client, "CREATE TABLE " + FIRST_TABLE + " (k int PRIMARY KEY, v int)");
+        upgrading.executeStatement(client, "CREATE TABLE " + SECOND_TABLE + " (k int PRIMARY KEY, v int)");
+        assertThat(upgrading.simulation.await(client.execute(QUORUM, BATCH)).message())
+                .contains("finish the upgrade");
+
+        upgrading.cluster.setMaxProtocolVersion(ClusterSettings.DEFAULT.maxProtocolVersion());
+        for (SimulatedNode node : upgrading.cluster.getNodes()) {
+            upgrading.restart(node);
+            upgrading.converge();
+        }
+
+        assertThat(upgrading.executeStatement(upgrading.connectClient(0), BATCH))
+                .isEmpty();
+    }
+
+    @Test
+    void writesNothingUnlessTheRoleMayWriteEveryKeyspace() {
+        var batches = new BatchScenario();
+        batches.execute(
+                "CREATE KEYSPACE other WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3}");
+        batches.createTable("other.t", LONG_GRACE_SECONDS);
+        batches.execute("CREATE ROLE writer WITH PASSWORD = 'writer' AND LOGIN = true");
+        batches.execute("GRANT MODIFY ON KEYSPACE music TO writer");
+        CqlClient client = new FrontEnds(batches.cluster).connect(batches.coordinator, 0, "writer");
+
+        CqlResponse response = batches.simulation.await(client.execute(QUORUM, formatBatch(FIRST_TABLE, "other.t")));
+        batches.waitForReplays();
+
+        assertThat(response.error()).isEqualTo(ErrorCode.UNAUTHORIZED);
+        assertThat(batches.readValues(FIRST_TABLE, "other.t")).isEmpty();
     }
 
     @Test
