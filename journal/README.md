@@ -66,6 +66,7 @@
 - [Excluding an absent replica](design/replica-exclusion.md)
 - [The state of a replica](design/replica-state.md)
 - [The coordinator](design/request-path.md)
+- [Request priorities](design/request-priorities.md)
 - [Changing the shard count](design/resharding.md)
 - [Confirming a restarted disk](design/restarted-disks.md)
 - [One canonical row format, with tombstones as rows](design/row-format.md)

@@ -225,8 +225,9 @@ class AccessControlTest {
 
         logIn("app", "secret").run("ALTER ROLE app WITH PASSWORD = 'changed'");
 
-        assertThat(logIn("app", "changed").select("LIST ROLES")).containsExactly("'app' false true");
-        assertThat(administrator.select("LIST ROLES")).containsExactly("'app' false true", "'root' true false");
+        assertThat(logIn("app", "changed").select("LIST ROLES")).containsExactly("'app' false true 'default'");
+        assertThat(administrator.select("LIST ROLES"))
+                .containsExactly("'app' false true 'default'", "'root' true false 'default'");
     }
 
     @Test

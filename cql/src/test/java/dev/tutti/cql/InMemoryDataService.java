@@ -32,6 +32,7 @@ import dev.tutti.replication.request.ReplicaBinding;
 import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
 import dev.tutti.replication.request.RequestGroup;
+import dev.tutti.replication.request.RequestPacer;
 import dev.tutti.replication.request.RequestSettings;
 import dev.tutti.replication.request.WriteAcknowledgement;
 import dev.tutti.replication.request.counter.CounterRowBuilder;
@@ -69,6 +70,9 @@ final class InMemoryDataService implements DataService {
     private Runnable readListener = () -> {};
     private long fixedDelayNanos;
     private int rangeScanCount;
+    private final List<Boolean> rangeScanBackgroundFlags = new ArrayList<>();
+    private double backgroundShare = Double.POSITIVE_INFINITY;
+    private int liveRequestCount;
     private Duration lastForwardedAge = Duration.ZERO;
     private final Map<ReplicaBinding, Integer> replicasByBinding = new HashMap<>();
 
@@ -117,6 +121,35 @@ final class InMemoryDataService implements DataService {
     /** Ends each read after rowCount live rows as the largest read does, or after half as many if its work limit is lower. */
     void setMaxReadRowCount(int rowCount) {
         maxReadRowCount = rowCount;
+    }
+
+    /** Sets the share of background statements; infinite stands for no live traffic. */
+    void setBackgroundShare(double share) {
+        backgroundShare = share;
+    }
+
+    @Override
+    public RequestPacer getPacer() {
+        return new RequestPacer() {
+            @Override
+            public void recordLiveRequest() {
+                liveRequestCount++;
+            }
+
+            @Override
+            public double useShare() {
+                return backgroundShare;
+            }
+        };
+    }
+
+    int getLiveRequestCount() {
+        return liveRequestCount;
+    }
+
+    /** Returns {@link RequestCallback#isBackground} of each range scan so far. */
+    List<Boolean> getRangeScanBackgroundFlags() {
+        return rangeScanBackgroundFlags;
     }
 
     int getReadCount() {
@@ -356,6 +389,7 @@ final class InMemoryDataService implements DataService {
     public void listPartitions(
             RangeScanCommand command, ConsistencyLevel consistency, RequestCallback<PartitionPage> callback) {
         rangeScanCount++;
+        rangeScanBackgroundFlags.add(callback.isBackground());
         var start = new PartitionKey(command.tableId(), command.firstToken(), Bytes.EMPTY);
         int limit = 1 + loop.getRandom().nextInt(Math.min(command.rowLimit(), 1_000));
         respond(start, callback, () -> {

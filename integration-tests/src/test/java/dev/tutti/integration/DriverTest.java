@@ -127,8 +127,7 @@ class DriverTest {
             assertThatThrownBy(() -> session.execute(SELECT_TRACE, lostTraceId))
                     .isInstanceOfAny(UnavailableException.class, AllNodesFailedException.class);
             // The driver reopens its control connection after 1 to 1.15 s. A schema refresh before that blocks all
-            // later
-            // ones; see DriverKnownIssuesTest.
+            // later ones; see DriverKnownIssuesTest.
             TestCluster.awaitCondition("the control connection is open").until(session::checkSchemaAgreement);
             for (String column : List.of("artist", "album")) {
                 ResultSet alteration = session.execute("ALTER TABLE java.likes ADD " + column + " text");

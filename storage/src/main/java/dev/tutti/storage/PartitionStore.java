@@ -56,4 +56,7 @@ public interface PartitionStore {
      * range scan ends at scope's row limit or earlier. The callback runs as for {@link #read}.
      */
     void listPartitions(ReadCommand command, RangeScanScope scope, ReadCallback callback);
+
+    /** Like {@link #listPartitions}, as a slice of the background scheduler. The callback runs inline only for a refusal. */
+    void listPartitionsInBackground(ReadCommand command, RangeScanScope scope, ReadCallback callback);
 }

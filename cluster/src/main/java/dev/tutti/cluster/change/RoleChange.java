@@ -1,5 +1,7 @@
 package dev.tutti.cluster.change;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import dev.tutti.cluster.metadata.Role;
 import java.util.List;
@@ -9,7 +11,18 @@ import org.jspecify.annotations.Nullable;
 public sealed interface RoleChange extends MetadataChange {
     String role();
 
-    record CreateRole(String role, @Nullable String passwordHash, boolean isSuperuser) implements RoleChange {}
+    record CreateRole(
+            String role,
+            @Nullable String passwordHash,
+            boolean isSuperuser,
+
+            @JsonProperty(required = false) @JsonInclude(JsonInclude.Include.NON_NULL)
+            Role.@Nullable Priority priority)
+            implements RoleChange {
+        public CreateRole(String role, @Nullable String passwordHash, boolean isSuperuser) {
+            this(role, passwordHash, isSuperuser, null);
+        }
+    }
 
     /** Creates a role and its grants in one epoch.  */
     @JsonTypeName("CreateRoleWithRights")
@@ -30,8 +43,19 @@ public sealed interface RoleChange extends MetadataChange {
             String role,
             @Nullable String passwordHash,
             @Nullable Boolean isSuperuser,
-            @Nullable String expectedPasswordHash)
-            implements RoleChange {}
+            @Nullable String expectedPasswordHash,
+
+            @JsonProperty(required = false) @JsonInclude(JsonInclude.Include.NON_NULL)
+            Role.@Nullable Priority priority)
+            implements RoleChange {
+        public AlterRole(
+                String role,
+                @Nullable String passwordHash,
+                @Nullable Boolean isSuperuser,
+                @Nullable String expectedPasswordHash) {
+            this(role, passwordHash, isSuperuser, expectedPasswordHash, null);
+        }
+    }
 
     record DropRole(String role) implements RoleChange {}
 

@@ -36,20 +36,25 @@ record RoleEditor(MetadataBuilder builder) {
 
     private void editRole(RoleChange change) {
         switch (change) {
-            case RoleChange.CreateRole(var name, var passwordHash, var isSuperuser) -> {
+            case RoleChange.CreateRole(var name, var passwordHash, var isSuperuser, var priority) -> {
                 require(!builder.roles.containsKey(name), ALREADY_EXISTS, "role " + name + " already exists");
                 require(
                         builder.roles.size() < MAX_ROLE_COUNT,
                         INVALID,
                         "roleCount is at its limit of " + MAX_ROLE_COUNT);
-                putRole(new Role(name, passwordHash, isSuperuser, List.of(), builder.epoch));
+                putRole(new Role(name, passwordHash, isSuperuser, List.of(), builder.epoch, priority));
             }
             case RoleChange.CreateRoleWithPermissions(var creation, var grants) -> {
                 requireKeyspaces(grants);
                 apply(creation);
                 apply(new RoleChange.GrantPermissions(creation.role(), grants));
             }
-            case RoleChange.AlterRole(var name, var passwordHash, var isSuperuser, var expectedPasswordHash) -> {
+            case RoleChange.AlterRole(
+                    var name,
+                    var passwordHash,
+                    var isSuperuser,
+                    var expectedPasswordHash,
+                    var priority) -> {
                 Role role = requireRole(name);
                 require(
                         expectedPasswordHash == null || expectedPasswordHash.equals(role.passwordHash()),
@@ -60,7 +65,8 @@ record RoleEditor(MetadataBuilder builder) {
                         passwordHash == null ? role.passwordHash() : passwordHash,
                         requireNonNullElse(isSuperuser, role.isSuperuser()),
                         role.grants(),
-                        role.creationEpoch()));
+                        role.creationEpoch(),
+                        priority == null ? role.priority() : priority));
             }
             case RoleChange.DropRole(var name) ->
                 builder.roles.remove(requireRole(name).name());

@@ -75,6 +75,7 @@ public final class StatementOrder {
             case RoleChange.AlterRole alteration -> {
                 addValue(List.of("role", alteration.role()), "credentials", alteration.passwordHash());
                 addValue(List.of("role", alteration.role()), "superuser", alteration.isSuperuser());
+                addValue(List.of("role", alteration.role()), "priority", alteration.priority());
             }
             case RoleChange.GrantPermissions(var role, var grants) ->
                 grants.forEach(grant -> addGrant(role, grant, false));

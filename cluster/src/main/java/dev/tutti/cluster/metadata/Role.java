@@ -1,5 +1,6 @@
 package dev.tutti.cluster.metadata;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,9 +10,27 @@ import org.jspecify.annotations.Nullable;
  *
  * @param passwordHash see {@link Credentials}
  * @param creationEpoch tells the role from earlier ones of its name
+ * @param priority null unless a statement has set it
  */
 public record Role(
-        String name, @Nullable String passwordHash, boolean isSuperuser, List<Grant> grants, long creationEpoch) {
+        String name,
+        @Nullable String passwordHash,
+        boolean isSuperuser,
+        List<Grant> grants,
+        long creationEpoch,
+
+        @JsonProperty(required = false) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+        Priority priority) {
+    /** Which of a role's reads and writes yield to other requests. */
+    public enum Priority {
+        /** Long scans do. */
+        DEFAULT,
+        /** All do. */
+        BACKGROUND,
+        /** None does. */
+        FOREGROUND
+    }
+
     public enum Permission {
         READ,
         WRITE,
@@ -31,8 +50,12 @@ public record Role(
                 || grants.contains(new Grant(null, permission));
     }
 
+    public Priority getEffectivePriority() {
+        return priority == null ? Priority.DEFAULT : priority;
+    }
+
     public Role withGrants(List<Grant> newGrants) {
-        return new Role(name, passwordHash, isSuperuser, newGrants, creationEpoch);
+        return new Role(name, passwordHash, isSuperuser, newGrants, creationEpoch, priority);
     }
 
     @Override

@@ -37,6 +37,9 @@ public enum ClusterFeature {
     QUERY_TRACING(5),
     /** Nodes upload snapshots to buckets, restore them from there, and take the calls of a schedule. */
     BUCKET_SNAPSHOTS(5),
+    /** A role can have a priority, and a read tells its replicas whether it is background work. */
+    REQUEST_PRIORITIES(5),
+
     /** A column can be a counter. */
     COUNTERS(5),
     /** Replicas have {@link dev.tutti.cluster.metadata.InternalTable}s, take forwarded statements, and vote on conditional ones. */

@@ -17,7 +17,9 @@ public interface BackgroundScheduler {
         REPAIR,
         MOVE,
         AUDIT,
-        SNAPSHOT
+        SNAPSHOT,
+        /** A part of a client's background scan. The client waits, so its delay is bounded. */
+        SCAN
     }
 
     /** Runs a slice of about 1 to 5 ms, which may block, as {@link WorkClass#BACKGROUND}. */

@@ -5,6 +5,7 @@ import dev.tutti.cluster.change.RoleChange;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.Credentials;
 import dev.tutti.cluster.metadata.Role;
+import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.cql.Authenticator;
 import dev.tutti.cql.execution.ColumnSpec;
@@ -23,6 +24,7 @@ import dev.tutti.cql.types.NativeType;
 import dev.tutti.cql.types.Values;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -38,7 +40,8 @@ public final class RoleStatements {
     private static final List<ColumnSpec> ROLE_COLUMNS = List.of(
             new ColumnSpec(AUTH_KEYSPACE, "roles", "role", NativeType.TEXT),
             new ColumnSpec(AUTH_KEYSPACE, "roles", "super", NativeType.BOOLEAN),
-            new ColumnSpec(AUTH_KEYSPACE, "roles", "login", NativeType.BOOLEAN));
+            new ColumnSpec(AUTH_KEYSPACE, "roles", "login", NativeType.BOOLEAN),
+            new ColumnSpec(AUTH_KEYSPACE, "roles", "priority", NativeType.TEXT));
 
     private final Authenticator authenticator;
 
@@ -46,14 +49,36 @@ public final class RoleStatements {
     private record Options(
             @Nullable String password,
             @Nullable Boolean canLogIn,
-            @Nullable Boolean isSuperuser) {
+            @Nullable Boolean isSuperuser,
+            Role.@Nullable Priority priority) {
         static Options parse(List<PropertyContext> clause) {
-            var properties = new Properties(clause, List.of("password", "login", "superuser"));
+            var properties = new Properties(clause, List.of("password", "login", "superuser", "priority"));
             String password = properties.findText("password");
             if (password != null) {
                 checkCredential("A password", password, MAX_PASSWORD_LENGTH);
             }
-            return new Options(password, properties.findBoolean("login"), properties.findBoolean("superuser"));
+            return new Options(
+                    password,
+                    properties.findBoolean("login"),
+                    properties.findBoolean("superuser"),
+                    parsePriority(properties.findText("priority")));
+        }
+
+        private static Role.@Nullable Priority parsePriority(@Nullable String text) {
+            return text == null
+                    ? null
+                    : Stream.of(Role.Priority.values())
+                            .filter(priority -> priority.name().equalsIgnoreCase(text))
+                            .findFirst()
+                            .orElseThrow(() ->
+                                    CqlException.invalid("PRIORITY must be 'default', 'background' or 'foreground'"));
+        }
+
+        /** A node of an earlier release could not decode a change with a priority. */
+        void checkEnabled(StatementAttempt attempt) {
+            if (priority != null && !attempt.getPlannedMetadata().isEnabled(ClusterFeature.REQUEST_PRIORITIES)) {
+                throw CqlException.invalid("A role cannot have a PRIORITY until every node has been upgraded");
+            }
         }
 
         Credentials applyTo(Credentials current, Optional<String> newHash) {
@@ -74,10 +99,12 @@ public final class RoleStatements {
         Reason ignoredReason = SchemaStatements.getIgnoredReason(statement);
         return attempt -> {
             checkSuperuser(attempt, "create roles");
+            options.checkEnabled(attempt);
             attempt.continueAfter(hashPassword(options, null), hash -> {
                 checkSuperuser(attempt, "create roles");
                 String stored = options.applyTo(Credentials.NONE, hash).encode();
-                var change = new RoleChange.CreateRole(name, stored, Boolean.TRUE.equals(options.isSuperuser()));
+                var change = new RoleChange.CreateRole(
+                        name, stored, Boolean.TRUE.equals(options.isSuperuser()), options.priority());
                 propose(attempt, change, ignoredReason);
             });
         };
@@ -105,6 +132,7 @@ public final class RoleStatements {
         Reason ignoredReason = SchemaStatements.getIgnoredReason(statement);
         return attempt -> {
             checkMayAlter(attempt, name, options);
+            options.checkEnabled(attempt);
             Role role = attempt.getPlannedMetadata().getRole(name);
             attempt.continueAfter(hashPassword(options, Credentials.of(role).passwordHash()), hash -> {
                 // The client's role may have been dropped, replaced or demoted during the hashing.
@@ -120,7 +148,7 @@ public final class RoleStatements {
                 String expected = keepsCredentials ? null : current.encode();
                 propose(
                         attempt,
-                        new RoleChange.AlterRole(name, stored, options.isSuperuser(), expected),
+                        new RoleChange.AlterRole(name, stored, options.isSuperuser(), expected, options.priority()),
                         ignoredReason);
             });
         };
@@ -132,7 +160,7 @@ public final class RoleStatements {
         if (isOwnRole && options.isSuperuser() != null) {
             throw CqlException.unauthorized("A role cannot change its own superuser status");
         }
-        if (!isOwnRole || options.canLogIn() != null) {
+        if (!isOwnRole || options.canLogIn() != null || options.priority() != null) {
             checkSuperuser(attempt, "alter roles");
         }
     }
@@ -157,7 +185,8 @@ public final class RoleStatements {
                         .map(role -> List.of(
                                 Values.ofText(role.name()),
                                 Values.ofBoolean(role.isSuperuser()),
-                                Values.ofBoolean(Credentials.of(role).canLogIn())))
+                                Values.ofBoolean(Credentials.of(role).canLogIn()),
+                                Values.ofText(role.getEffectivePriority().name().toLowerCase(Locale.ROOT))))
                         .toList());
     }
 

@@ -15,6 +15,7 @@ import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.cql.trace.TraceStore;
 import dev.tutti.cql.types.TimeUuids;
 import dev.tutti.replication.request.DataService;
+import dev.tutti.replication.request.RequestPacer;
 import java.util.Map;
 import java.util.UUID;
 import java.util.WeakHashMap;
@@ -44,6 +45,8 @@ public final class CqlShard {
     private final Map<Plan, ResultEstimate> resultEstimates = new WeakHashMap<>();
     private final ConcurrencyLimit concurrencyLimit;
     private final AdmissionGate admissionGate;
+    private final RequestPacer pacer;
+    private final BackgroundQueue backgroundQueue;
     private final AtomicInteger inFlightCount = new AtomicInteger();
     private final Reusable<RowView> rowView = new Reusable<>(RowView::new);
     private final Reusable<RowListWriter> rowWriter = new Reusable<>(RowListWriter::new);
@@ -76,11 +79,17 @@ public final class CqlShard {
         this.observer = observer;
         concurrencyLimit = new ConcurrencyLimit(
                 settings.maxInFlightRequestsPerShard(), loop.getClock().getMonotonicNanos());
+        pacer = dataService.getPacer();
+        backgroundQueue = new BackgroundQueue(loop, pacer);
         admissionGate = new AdmissionGate(this, concurrencyLimit, shardCount);
     }
 
     public AdmissionGate getAdmissionGate() {
         return admissionGate;
+    }
+
+    BackgroundQueue getBackgroundQueue() {
+        return backgroundQueue;
     }
 
     public EventLoop getLoop() {
@@ -177,10 +186,12 @@ public final class CqlShard {
             @Nullable ErrorCode error,
             long arrivalNanos,
             long startNanos,
+            boolean isBackground,
             String description,
             long token) {
         long nowNanos = loop.getClock().getMonotonicNanos();
-        if (error == null && kind != RequestKind.OTHER) {
+        if (error == null && kind != RequestKind.OTHER && !isBackground) {
+            pacer.recordLiveRequest();
             concurrencyLimit.recordSuccess(nowNanos - startNanos, nowNanos);
         } else if (error == ErrorCode.OVERLOADED || error == ErrorCode.WRITE_FAILURE) {
             // A write that replicas refuse gets WriteFailure, since another may have applied it.

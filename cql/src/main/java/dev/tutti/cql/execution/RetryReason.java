@@ -19,4 +19,7 @@ public sealed interface RetryReason {
 
     /** A TRUNCATE or DROP would delete the write; see {@link dev.tutti.cluster.schema.WriteGate.Delayed}. */
     record IntentConflict(CompletableFuture<Boolean> intentsEnd) implements RetryReason {}
+
+    /** The statement waits in the {@link BackgroundQueue} until turn completes. */
+    record BackgroundTurn(CompletableFuture<Void> turn) implements RetryReason {}
 }

@@ -238,6 +238,11 @@ public final class Session {
                 || (isSuperuser() && !shard.getCluster().isInMinority());
     }
 
+    public Role.Priority getPriority() {
+        Role current = roleName == null ? null : findRole();
+        return current == null ? Role.Priority.DEFAULT : current.getEffectivePriority();
+    }
+
     public boolean isSuperuser() {
         Role current = findRole();
         return roleName == null || (current != null && current.isSuperuser());

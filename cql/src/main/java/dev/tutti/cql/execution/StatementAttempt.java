@@ -3,6 +3,7 @@ package dev.tutti.cql.execution;
 import static java.util.Objects.requireNonNull;
 
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.Role;
 import dev.tutti.cluster.metadata.Role.Permission;
 import dev.tutti.cluster.metadata.StatementRecord;
 import dev.tutti.cluster.schema.WriteGate;
@@ -174,6 +175,22 @@ public final class StatementAttempt {
         });
     }
 
+    /**
+     * Makes the statement background work, unless it is already. Returns false if the attempt has ended, as it does
+     * when it has to wait for its turn.
+     *
+     * @param weight see {@link BackgroundQueue}
+     */
+    public boolean tryBeginBackground(int weight) {
+        if (!isEnded && !context.isBackground()) {
+            CompletableFuture<Void> turn = context.acquireBackgroundTurn(weight);
+            if (!turn.isDone()) {
+                retry(new RetryReason.BackgroundTurn(turn));
+            }
+        }
+        return !isEnded;
+    }
+
     /** Requires {@link #reserveResult}. */
     public ResultMemory getResultMemory() {
         return requireNonNull(resultMemory);
@@ -190,6 +207,9 @@ public final class StatementAttempt {
         getSession().checkPermission(access.table().getKeyspaceName(), access.permission());
         if (getSession().getRoleName() != null && shard.getCluster().isInMinority()) {
             throw Failures.toReadError(this, new RequestFailure.Unavailable(1, 0, Session.UNCONFIRMED_ROLE_MESSAGE));
+        }
+        if (getSession().getPriority() == Role.Priority.BACKGROUND && !tryBeginBackground(1)) {
+            return false;
         }
         switch (access.permission() == Permission.WRITE
                 ? context.admitWrite(access, getOrderingTimestamp())

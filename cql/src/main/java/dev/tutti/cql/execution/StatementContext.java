@@ -13,6 +13,7 @@ import dev.tutti.cql.protocol.Frame;
 import dev.tutti.cql.protocol.QueryOptions;
 import dev.tutti.cql.trace.TraceRecorder;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +40,11 @@ public final class StatementContext {
     private boolean hasAccessedPartition;
     private List<String> warnings = List.of();
     private int outdatedPlanCount;
+
+    /** What the statement holds of the {@link BackgroundQueue}; zero for a live one. */
+    private int backgroundWeight;
+
+    private long backgroundWaitNanos;
     private boolean hasPassedClockCheck;
     private WriteGate.@Nullable Delayed lastDelay;
     private @Nullable TraceRecorder trace;
@@ -127,6 +133,21 @@ public final class StatementContext {
         return startNanos;
     }
 
+    public boolean isBackground() {
+        return backgroundWeight > 0;
+    }
+
+    /** Makes this a background statement, and completes when it may run. */
+    CompletableFuture<Void> acquireBackgroundTurn(int weight) {
+        backgroundWeight = weight + memory.getBodyBytes() / BackgroundQueue.BYTES_PER_WEIGHT;
+        Clock clock = session.getShard().getLoop().getClock();
+        long queuedNanos = clock.getMonotonicNanos();
+        return session.getShard()
+                .getBackgroundQueue()
+                .acquire(backgroundWeight)
+                .thenRun(() -> backgroundWaitNanos = clock.getMonotonicNanos() - queuedNanos);
+    }
+
     int incrementOutdatedPlanCount() {
         return ++outdatedPlanCount;
     }
@@ -171,7 +192,19 @@ public final class StatementContext {
         session.getResponses().endFrame();
         session.addInFlightCount(-1);
         memory.release(false);
-        session.getShard().recordRequest(kind, error, arrivalNanos, startNanos, description, token);
+        if (isBackground()) {
+            session.getShard().getBackgroundQueue().release(backgroundWeight);
+        }
+        // The wait for a turn is intended, and must not raise the latency that alerts watch.
+        session.getShard()
+                .recordRequest(
+                        kind,
+                        error,
+                        arrivalNanos + backgroundWaitNanos,
+                        startNanos,
+                        isBackground(),
+                        description,
+                        token);
     }
 
     /** Passes a write through the shard's gate, which orders it by clientTimestampMicros. */

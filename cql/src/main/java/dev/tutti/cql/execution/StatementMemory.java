@@ -36,6 +36,10 @@ public final class StatementMemory {
         bodyBytes = byteCount;
     }
 
+    int getBodyBytes() {
+        return bodyBytes;
+    }
+
     void reserve(long byteCount) {
         long totalBytes = reservation.getByteCount() + byteCount;
         if (!reservation.tryResize(totalBytes)) {

@@ -42,6 +42,7 @@ public final class StatementRunner {
             case RetryReason.MemoryShortage _ -> NO_WAIT;
             case RetryReason.UnconfirmedClock(RequestTime time, long maxLagMicros) ->
                 confirmClock(next, time, maxLagMicros);
+            case RetryReason.BackgroundTurn(var turn) -> turn;
             case RetryReason.IntentConflict(var intentsEnd) -> waitUntilIntentsEnd(next, intentsEnd);
         };
         next.continueAfter(

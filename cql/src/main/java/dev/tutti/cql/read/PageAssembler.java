@@ -42,7 +42,10 @@ final class PageAssembler {
     private static final int MAX_RESULTS_PER_TASK = 64;
 
     /** A page that is this slow to fill, usually because of tombstones, is returned short to beat client timeouts. */
-    private static final long MAX_PAGE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    static final long MAX_PAGE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** After this long, a background page starts no further range scan, so that it frees its turn and its memory. */
+    private static final long MAX_BACKGROUND_PAGE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** A statement with a filter or expensive selectors fails after this long without a page: nothing else stops it when its client times out. */
     private static final long MAX_EVALUATION_MILLIS = 10_000;
@@ -283,7 +286,7 @@ final class PageAssembler {
         }
         if (firstCursor == null && nextKeyIndex == keys.size() && nextRangeScan == null) {
             collector.respond(null);
-        } else if (collector.getCapacity() == 0 || boundary != null || isOverdue()) {
+        } else if (collector.getCapacity() == 0 || boundary != null || isOverdue() || hasUsedBackgroundTurn()) {
             int remainingCount = collector.getRowCountForLaterPages();
             var state = new PagingState(
                     cursor.getKey(), boundary == null ? Bytes.EMPTY : boundary, cursor.getRowCount(), remainingCount);
@@ -299,6 +302,14 @@ final class PageAssembler {
      */
     boolean isOverdue() {
         return collector.mayEndPage() && getElapsedNanos() > MAX_PAGE_NANOS;
+    }
+
+    private boolean hasUsedBackgroundTurn() {
+        return firstCursor == null
+                && nextKeyIndex == keys.size()
+                && attempt.getContext().isBackground()
+                && collector.mayEndPage()
+                && getElapsedNanos() > MAX_BACKGROUND_PAGE_NANOS;
     }
 
     private void checkFilteringTime() {

@@ -1,5 +1,6 @@
 package dev.tutti.cql.read;
 
+import dev.tutti.cluster.metadata.Role;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.cql.RequestObserver;
@@ -110,9 +111,18 @@ public final class ReservingStore implements PartitionSource {
                 });
     }
 
+    /** An aggregate or a filter cannot return a short page, so by default it stops yielding before its client times out. */
+    private boolean mayYield() {
+        return attempt.getContext().isBackground()
+                && (attempt.getSession().getPriority() == Role.Priority.BACKGROUND
+                        || attempt.getShard().getLoop().getClock().getMonotonicNanos() - attempt.getStartNanos()
+                                < PageAssembler.MAX_PAGE_NANOS);
+    }
+
     private abstract class Exchange<T> implements RequestCallback<T> {
         private final long byteCount;
         private final RequestCallback<T> callback;
+        private final boolean isBackground = mayYield();
 
         Exchange(long byteCount, RequestCallback<T> callback) {
             this.byteCount = byteCount;
@@ -120,6 +130,11 @@ public final class ReservingStore implements PartitionSource {
         }
 
         abstract boolean tryHoldResult(T result);
+
+        @Override
+        public final boolean isBackground() {
+            return isBackground;
+        }
 
         @Override
         public final void onSuccess(T result) {

@@ -2,8 +2,10 @@ package dev.tutti.cql.read;
 
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.RangeScan;
 import dev.tutti.core.data.RowSlice;
 import dev.tutti.cql.RequestObserver.RequestKind;
+import dev.tutti.cql.execution.BackgroundQueue;
 import dev.tutti.cql.execution.Plan;
 import dev.tutti.cql.execution.ResultMetadata;
 import dev.tutti.cql.execution.StatementAttempt;
@@ -33,6 +35,10 @@ final class SelectPlan implements Plan {
     static final int NO_GROUPING = -1;
 
     private static final int NO_LIMIT = Integer.MAX_VALUE;
+
+    /** That of most drivers. */
+    private static final int DEFAULT_PAGE_SIZE = 5_000;
+
     private static final int KEY_OVERHEAD_BYTES = 64;
     private static final int BYTES_PER_SELECTOR = 128;
 
@@ -99,7 +105,8 @@ final class SelectPlan implements Plan {
     @Override
     public void execute(StatementAttempt attempt) {
         if (systemStore == null) {
-            if (attempt.tryBeginAccess(access)) {
+            if ((!isBackgroundScan(attempt) || attempt.tryBeginBackground(BackgroundQueue.SCAN_WEIGHT))
+                    && attempt.tryBeginAccess(access)) {
                 attempt.reserveResult(this, true, starter);
             }
             return;
@@ -111,6 +118,27 @@ final class SelectPlan implements Plan {
         } else {
             attempt.continueAfter(content, reader);
         }
+    }
+
+    /** By default a scan is live only for a first page whose cost is small and known. */
+    private boolean isBackgroundScan(StatementAttempt attempt) {
+        if (restrictions.hasPartitionKey()) {
+            return false;
+        }
+        return switch (attempt.getSession().getPriority()) {
+            case FOREGROUND -> false;
+            case BACKGROUND -> true;
+            case DEFAULT -> {
+                int pageSize = attempt.getOptions().pageSize();
+                int rowCount = Math.min(evaluateLimit(limit, attempt), pageSize > 0 ? pageSize : NO_LIMIT);
+                // A batch job has a first page for each of its token spans, and a small table has only one.
+                int maxRowCount = restrictions.hasTokenRelation() ? RangeScan.MAX_ROW_COUNT : DEFAULT_PAGE_SIZE;
+                yield attempt.getOptions().pagingState() != null
+                        || rowCount > maxRowCount
+                        || restrictions.hasFilter()
+                        || selection.hasAggregateFunction();
+            }
+        };
     }
 
     private void start(StatementAttempt attempt) {

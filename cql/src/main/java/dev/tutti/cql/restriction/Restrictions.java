@@ -119,6 +119,10 @@ public final class Restrictions {
                 .toList();
     }
 
+    public boolean hasFilter() {
+        return !conditions.isEmpty();
+    }
+
     public TokenSpan evaluateTokenSpan(StatementAttempt attempt) {
         long first = Long.MIN_VALUE;
         long last = Long.MAX_VALUE;

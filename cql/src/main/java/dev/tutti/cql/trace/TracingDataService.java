@@ -14,6 +14,7 @@ import dev.tutti.replication.request.RangeScanCommand;
 import dev.tutti.replication.request.ReplicaBinding;
 import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
+import dev.tutti.replication.request.RequestPacer;
 import dev.tutti.replication.request.RequestTrace;
 import dev.tutti.replication.request.WriteAcknowledgement;
 import java.util.function.Function;
@@ -21,6 +22,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Passes the requests of one traced statement on, and records their starts and outcomes. */
 public record TracingDataService(DataService delegate, RequestTrace trace) implements DataService {
+    @Override
+    public RequestPacer getPacer() {
+        return delegate.getPacer();
+    }
+
     @Override
     public long generateTimestamp(RequestTime time) {
         return delegate.generateTimestamp(time);
@@ -116,6 +122,11 @@ public record TracingDataService(DataService delegate, RequestTrace trace) imple
         public void onFailure(RequestFailure failure) {
             trace.recordEvent("Failed: " + failure.message());
             callback.onFailure(failure);
+        }
+
+        @Override
+        public boolean isBackground() {
+            return callback.isBackground();
         }
 
         @Override

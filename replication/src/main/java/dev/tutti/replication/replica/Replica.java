@@ -106,6 +106,9 @@ public final class Replica {
     }
 
     public void read(Fence fence, ReplicaRead request, ReplicaResponder responder) {
+        if (request.rangeScan() == null && !request.hasFlag(ReplicaRead.BACKGROUND)) {
+            shard.scheduler().recordLiveRequest();
+        }
         var read = new ActiveRead(fence, request, responder);
         if (request.hasFlag(ReplicaRead.AWAITS_ADMITTED_WRITES)) {
             // The write may still be in the input of another connection that this iteration reads.
@@ -237,10 +240,13 @@ public final class Replica {
                 return false;
             }
             RangeScanScope rangeScan = request.rangeScan();
-            if (rangeScan != null) {
-                shard.storage().listPartitions(request.command(), rangeScan, this);
-            } else {
+            if (rangeScan == null) {
                 shard.storage().read(request.command(), this);
+            } else if (request.hasFlag(ReplicaRead.BACKGROUND)
+                    && shard.scheduler().hasLiveTraffic()) {
+                shard.storage().listPartitionsInBackground(request.command(), rangeScan, this);
+            } else {
+                shard.storage().listPartitions(request.command(), rangeScan, this);
             }
             isAsynchronous = true;
             return true;

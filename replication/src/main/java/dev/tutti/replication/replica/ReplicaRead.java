@@ -56,6 +56,9 @@ public record ReplicaRead(
     /** The read needs an answer from every replica but the learners, so one with an unconfirmed disk may give its own. */
     public static final int NEEDS_ALL_REPLICAS = 512;
 
+    /** The read is not live traffic. If it is a range scan, it yields to such traffic. */
+    public static final int BACKGROUND = 1024;
+
     public ReplicaRead(
             ReadCommand command,
             @Nullable RangeScanScope rangeScan,

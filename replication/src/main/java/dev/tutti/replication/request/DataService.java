@@ -8,6 +8,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Coordinates requests for any partition of the cluster. Each shard loop has its own instance, confined to it. */
 public interface DataService {
+    default RequestPacer getPacer() {
+        return RequestPacer.UNLIMITED;
+    }
+
     /** Returns a timestamp for a write whose client gave none: the wall time, made strictly increasing on this loop. */
     long generateTimestamp(RequestTime time);
 

@@ -8,6 +8,11 @@ public interface RequestCallback<T> {
 
     void onFailure(RequestFailure failure);
 
+    /** Returns whether a read yields to live requests. May be called on any loop. */
+    default boolean isBackground() {
+        return false;
+    }
+
     /** Returns null unless the request is traced. May be called on any loop. */
     default @Nullable RequestTrace getTrace() {
         return null;

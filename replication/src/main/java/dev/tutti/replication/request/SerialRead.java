@@ -36,6 +36,11 @@ public final class SerialRead implements RequestCallback<byte[]> {
     }
 
     @Override
+    public boolean isBackground() {
+        return callback.isBackground();
+    }
+
+    @Override
     public @Nullable RequestTrace getTrace() {
         return callback.getTrace();
     }

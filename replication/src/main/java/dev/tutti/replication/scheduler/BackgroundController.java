@@ -14,14 +14,20 @@ public final class BackgroundController {
 
     private final BackgroundShare processor;
     private final BackgroundShare disk;
+    private final LiveTraffic traffic;
 
     public BackgroundController(long nowNanos, int shardCount) {
+        traffic = new LiveTraffic(nowNanos);
         processor = new BackgroundShare(nowNanos, MIN_PROCESSOR_SHARE);
         disk = new BackgroundShare(nowNanos, MIN_DISK_SHARE / shardCount);
     }
 
     BackgroundShare getProcessor() {
         return processor;
+    }
+
+    LiveTraffic getTraffic() {
+        return traffic;
     }
 
     BackgroundShare getDisk() {

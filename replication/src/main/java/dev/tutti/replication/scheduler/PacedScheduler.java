@@ -1,12 +1,15 @@
 package dev.tutti.replication.scheduler;
 
 import dev.tutti.core.runtime.BackgroundScheduler;
+import dev.tutti.core.runtime.Cancellable;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.WorkClass;
+import dev.tutti.replication.request.RequestPacer;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one shard's background slices within the {@link BackgroundController}'s shares. Each slice pays its processor
@@ -14,7 +17,10 @@ import java.util.function.Function;
  * processor, and starve it just when the floor matters. {@link SliceQueue} decides which slice runs next. Confined to the
  * shard's event loop.
  */
-public final class PacedScheduler implements BackgroundScheduler {
+public final class PacedScheduler implements BackgroundScheduler, RequestPacer {
+    /** A coordinator suspects a replica after an eighth of the request timeout, 250 ms by default. */
+    static final long MAX_SCAN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     /** Bounds how long a job kind loses its turn after an unusually long slice. */
     private static final long MAX_CHARGE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -25,12 +31,17 @@ public final class PacedScheduler implements BackgroundScheduler {
     private final Throttle processor;
     private final Throttle disk;
     private final SliceQueue waitingSlices = new SliceQueue();
+    private final LiveTraffic traffic;
+    private int liveRequestCount;
+    private long liveCountStartNanos;
     private int runningCount;
     private boolean isWakeupScheduled;
 
     public PacedScheduler(EventLoop loop, BackgroundController controller) {
         this.loop = loop;
         long nowNanos = loop.getClock().getMonotonicNanos();
+        traffic = controller.getTraffic();
+        liveCountStartNanos = nowNanos;
         processor = new Throttle(controller.getProcessor(), nowNanos);
         disk = new Throttle(controller.getDisk(), nowNanos);
     }
@@ -38,6 +49,28 @@ public final class PacedScheduler implements BackgroundScheduler {
     /** Records the latency of a live request that this shard coordinated or served. */
     public void recordLatency(long nowNanos, long latencyNanos) {
         processor.recordLatency(nowNanos, latencyNanos);
+    }
+
+    @Override
+    public void recordLiveRequest() {
+        if (++liveRequestCount == LiveTraffic.MIN_REQUEST_COUNT) {
+            long nowNanos = loop.getClock().getMonotonicNanos();
+            traffic.recordRequests(liveCountStartNanos, nowNanos);
+            liveCountStartNanos = nowNanos;
+            liveRequestCount = 0;
+        }
+    }
+
+    public boolean hasLiveTraffic() {
+        return traffic.isPresent(loop.getClock().getMonotonicNanos());
+    }
+
+    @Override
+    public double useShare() {
+        long nowNanos = loop.getClock().getMonotonicNanos();
+        return traffic.isPresent(nowNanos)
+                ? Math.min(processor.useShare(nowNanos), disk.useShare(nowNanos))
+                : Double.POSITIVE_INFINITY;
     }
 
     @Override
@@ -82,7 +115,10 @@ public final class PacedScheduler implements BackgroundScheduler {
         if (slice.kind == JobKind.FLUSH) {
             return slice.starter.apply(slice.task);
         }
-        waitingSlices.add(slice.kind, slice::start);
+        if (slice.kind == JobKind.SCAN) {
+            slice.timeout = loop.schedule(MAX_SCAN_DELAY_NANOS, slice::startOverdue);
+        }
+        waitingSlices.add(slice.kind, slice);
         startSlices();
         return slice.result;
     }
@@ -102,7 +138,7 @@ public final class PacedScheduler implements BackgroundScheduler {
         }
     }
 
-    private final class Slice<T> {
+    private final class Slice<T> implements Runnable {
         private final JobKind kind;
         private final Callable<T> task;
         private final boolean mayBlock;
@@ -113,6 +149,7 @@ public final class PacedScheduler implements BackgroundScheduler {
         private long cpuNanos;
 
         private long blockedNanos;
+        private @Nullable Cancellable timeout;
 
         Slice(JobKind kind, Callable<T> task, boolean mayBlock, Function<Callable<T>, CompletableFuture<T>> starter) {
             this.mayBlock = mayBlock;
@@ -121,16 +158,30 @@ public final class PacedScheduler implements BackgroundScheduler {
             this.starter = starter;
         }
 
-        void start() {
+        /** Pays nothing, or overdue slices could keep the credit negative and starve all other kinds. */
+        void startOverdue() {
+            waitingSlices.remove(kind, this);
+            var _ = loop.submitBlocking(WorkClass.READ, task).whenComplete(this::complete);
+        }
+
+        private void complete(T value, @Nullable Throwable failure) {
+            if (failure == null) {
+                result.complete(value);
+            } else {
+                result.completeExceptionally(failure);
+            }
+        }
+
+        @Override
+        public void run() {
+            if (timeout != null) {
+                timeout.cancel();
+            }
             runningCount++;
             var _ = starter.apply(this::callAndMeasure).whenComplete((value, failure) -> {
                 runningCount--;
                 chargeTime();
-                if (failure == null) {
-                    result.complete(value);
-                } else {
-                    result.completeExceptionally(failure);
-                }
+                complete(value, failure);
                 startSlices();
             });
         }

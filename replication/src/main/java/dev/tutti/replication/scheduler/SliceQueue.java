@@ -35,6 +35,11 @@ final class SliceQueue {
         size++;
     }
 
+    /** Removes a slice that has not had its turn. */
+    void remove(JobKind kind, Runnable slice) {
+        size -= getAccount(kind).slices.remove(slice) ? 1 : 0;
+    }
+
     boolean isEmpty() {
         return size == 0;
     }
@@ -56,7 +61,8 @@ final class SliceQueue {
     }
 
     void charge(JobKind kind, long elapsedNanos) {
-        boolean isMaintenance = kind == JobKind.COMPACTION || kind == JobKind.AUDIT || kind == JobKind.SNAPSHOT;
+        boolean isMaintenance =
+                kind == JobKind.COMPACTION || kind == JobKind.AUDIT || kind == JobKind.SNAPSHOT || kind == JobKind.SCAN;
         // Every slice costs something, so that no kind can starve the others.
         getAccount(kind).virtualNanos += Math.max(1, isMaintenance ? elapsedNanos : elapsedNanos / CONVERGENCE_WEIGHT);
     }

@@ -53,6 +53,13 @@ final class Throttle {
         }
     }
 
+    /** Returns the share, for work that limits its concurrency by it and pays no credit. */
+    double useShare(long nowNanos) {
+        share.recordUse(nowNanos);
+        reportIfDue(nowNanos);
+        return share.getShare();
+    }
+
     /** Pays for a slice that has ended. */
     void charge(long nowNanos, long usedNanos) {
         periodUsedNanos += usedNanos;

@@ -6,6 +6,7 @@ import dev.tutti.cluster.metadata.ColumnMetadata;
 import dev.tutti.cluster.metadata.Replication;
 import dev.tutti.cluster.metadata.RestoreState;
 import dev.tutti.cluster.metadata.Role.Grant;
+import dev.tutti.cluster.metadata.Role.Priority;
 import dev.tutti.cluster.metadata.TableMetadata.ColumnDrop;
 import dev.tutti.cluster.metadata.TableOptions;
 import dev.tutti.cluster.metadata.TypeMetadata;
@@ -34,7 +35,15 @@ public final class SnapshotProtocol {
         }
     }
 
-    public record Role(String name, @Nullable String passwordHash, boolean isSuperuser, List<Grant> grants) {}
+    /** @param priority null unless a statement has set it */
+    public record Role(
+            String name,
+            @Nullable String passwordHash,
+            boolean isSuperuser,
+            List<Grant> grants,
+
+            @JsonProperty(required = false) @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Priority priority) {}
 
     /** @param types each after those that it contains */
     public record Keyspace(String name, Replication replication, List<UserType> types) {}

@@ -131,7 +131,8 @@ public final class SnapshotService {
             }
         }
         List<Role> roles = metadata.getRoles().stream()
-                .map(role -> new Role(role.name(), role.passwordHash(), role.isSuperuser(), role.grants()))
+                .map(role ->
+                        new Role(role.name(), role.passwordHash(), role.isSuperuser(), role.grants(), role.priority()))
                 .toList();
         return new Source(
                 metadata.getIdentity().id().toString(),

@@ -39,6 +39,43 @@ class PacedSchedulerTest {
     private long blockedNanos;
 
     @Test
+    void pacesBackgroundRequestsOnlyUnderLiveTraffic() {
+        for (int count = 0; count < 4 * LiveTraffic.MIN_REQUEST_COUNT; count++) {
+            simulation.runFor(Duration.ofMillis(100));
+            scheduler.recordLiveRequest();
+            assertThat(scheduler.useShare()).isInfinite();
+        }
+
+        for (int count = 0; count < 2 * LiveTraffic.MIN_REQUEST_COUNT; count++) {
+            scheduler.recordLiveRequest();
+        }
+        assertThat(new PacedScheduler(loop, controller).useShare()).isLessThanOrEqualTo(BackgroundShare.MAX_SHARE);
+
+        simulation.runFor(WINDOW);
+        assertThat(scheduler.hasLiveTraffic()).isFalse();
+    }
+
+    @Test
+    void runsEachScanSliceOnceWithinItsMaximumDelay() {
+        int sliceCount = 1_000;
+        var runCounts = new int[sliceCount];
+        for (int index = 0; index < sliceCount; index++) {
+            int sliceIndex = index;
+            loop.requireSuccess(scheduler.runBlocking(JobKind.SCAN, () -> {
+                cpuNanos += SLICE_NANOS;
+                return ++runCounts[sliceIndex];
+            }));
+        }
+
+        simulation.runFor(Duration.ofNanos(PacedScheduler.MAX_SCAN_DELAY_NANOS / 2));
+        assertThat(runCounts).contains(0, 1);
+        simulation.runFor(Duration.ofNanos(PacedScheduler.MAX_SCAN_DELAY_NANOS));
+        assertThat(runCounts).containsOnly(1);
+        simulation.runFor(WINDOW);
+        assertThat(runCounts).containsOnly(1);
+    }
+
+    @Test
     void usesMaximumShareWithoutLiveRequests() {
         startEndlessJob(JobKind.REPAIR);
 

@@ -14,6 +14,7 @@ import dev.tutti.replication.request.PartitionPage;
 import dev.tutti.replication.request.RangeScanCommand;
 import dev.tutti.replication.request.ReplicaBinding;
 import dev.tutti.replication.request.RequestCallback;
+import dev.tutti.replication.request.RequestPacer;
 import dev.tutti.replication.request.WriteAcknowledgement;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,6 +59,11 @@ final class PartitionSampler implements DataService {
         if (index < MAX_SAMPLE_SIZE) {
             partitions.set((int) index, new Partition(key.tableId(), key.token()));
         }
+    }
+
+    @Override
+    public RequestPacer getPacer() {
+        return delegate.getPacer();
     }
 
     @Override

@@ -13,6 +13,7 @@ import dev.tutti.replication.request.PartitionPage;
 import dev.tutti.replication.request.RangeScanCommand;
 import dev.tutti.replication.request.ReplicaBinding;
 import dev.tutti.replication.request.RequestCallback;
+import dev.tutti.replication.request.RequestPacer;
 import dev.tutti.replication.request.WriteAcknowledgement;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,11 @@ public record SmallReadService(DataService delegate, Executor readExecutor) impl
             ConsistencyLevel consistency,
             RequestCallback<WriteAcknowledgement> callback) {
         delegate.write(mutation, time, clockDependency, consistency, callback);
+    }
+
+    @Override
+    public RequestPacer getPacer() {
+        return delegate.getPacer();
     }
 
     @Override

@@ -273,7 +273,12 @@ public final class Client {
         var sentCommand = new CompletableFuture<RangeScanCommand>();
         return this.<PartitionPage>send(consistency, (time, callback) -> {
                     sentCommand.complete(createCommand.apply(time));
-                    service.listPartitions(sentCommand.resultNow(), consistency, callback);
+                    RangeScanCommand command = sentCommand.resultNow();
+                    // Half of the page sizes run in the background.
+                    service.listPartitions(
+                            command,
+                            consistency,
+                            command.rowLimit() % 2 == 0 ? new BackgroundCallback<>(callback) : callback);
                 })
                 .thenCompose(response -> {
                     PartitionPage page = response.result();

@@ -339,6 +339,11 @@ public final class LsmEngine implements StorageEngine {
     }
 
     @Override
+    public void listPartitionsInBackground(ReadCommand command, RangeScanScope scope, ReadCallback callback) {
+        reads.listPartitionsInBackground(command, scope, callback);
+    }
+
+    @Override
     public PartitionScanner openScanner(ScanRequest request) {
         return scans.openScanner(request, Set.of());
     }

@@ -130,10 +130,25 @@ public final class ReadService {
         }
         if (plan.isComplete()) {
             callback.onResult(result);
-        } else if (checkDiskCapacity(callback)) {
+        } else {
+            listOnThread(command, scope, false, callback);
+        }
+    }
+
+    /** See {@link dev.tutti.storage.PartitionStore#listPartitionsInBackground}. */
+    public void listPartitionsInBackground(ReadCommand command, RangeScanScope scope, ReadCallback callback) {
+        if (checkReadable(damage.checkRanges(scope.ranges()), callback)) {
+            listOnThread(command, scope, true, callback);
+        }
+    }
+
+    private void listOnThread(ReadCommand command, RangeScanScope scope, boolean isPaced, ReadCallback callback) {
+        if (checkDiskCapacity(callback)) {
+            View view = catalog.getView();
             List<LiveFile> files = beginWaiting(view.files().listAll());
             onCompletion(
-                    threads.runMerge(() -> new RangeReader(null, rangeCount, limits).read(command, scope, view)),
+                    threads.runMerge(
+                            isPaced, () -> new RangeReader(null, rangeCount, limits).read(command, scope, view)),
                     (scan, failure) -> {
                         endWaiting(files);
                         reportOutcome(scan, failure, callback);

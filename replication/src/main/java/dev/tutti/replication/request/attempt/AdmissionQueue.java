@@ -94,6 +94,11 @@ public final class AdmissionQueue<T> {
         }
 
         @Override
+        public boolean isBackground() {
+            return callback.isBackground();
+        }
+
+        @Override
         public @Nullable RequestTrace getTrace() {
             return callback.getTrace();
         }

@@ -38,6 +38,9 @@ public abstract class CoordinatedRequest<T> {
     /** Whether a remote replica has answered whose clock could not check wallOriginMicros. */
     protected boolean hasAnswerWithoutTime;
 
+    /** See {@link RequestCallback#isBackground}. */
+    public final boolean isBackground;
+
     final @Nullable RequestTrace trace;
 
     private final PartitionKey key;
@@ -67,6 +70,7 @@ public abstract class CoordinatedRequest<T> {
         this.consistency = consistency;
         this.callback = callback;
         trace = callback.getTrace();
+        isBackground = callback.isBackground();
         range = Tokens.getRange(key.token(), context.shard.metadata().get().getRangeCount());
         startNanos = context.shard.getMonotonicNanos();
     }
@@ -217,7 +221,9 @@ public abstract class CoordinatedRequest<T> {
     public final void succeed(T result, long nowNanos) {
         RequestCallback<T> recipient = finish();
         if (recipient != null) {
-            context.shard.scheduler().recordLatency(nowNanos, nowNanos - startNanos);
+            if (!isBackground) {
+                context.shard.scheduler().recordLatency(nowNanos, nowNanos - startNanos);
+            }
             recipient.onSuccess(result);
         }
     }

@@ -92,6 +92,11 @@ public record ExpiryGuard(long minSeconds, long nowSeconds, long maxSeconds) {
         }
 
         @Override
+        public boolean isBackground() {
+            return callback.isBackground();
+        }
+
+        @Override
         public @Nullable RequestTrace getTrace() {
             return callback.getTrace();
         }

@@ -260,6 +260,11 @@ final class RangeScanPager {
         }
 
         @Override
+        public boolean isBackground() {
+            return callback.isBackground();
+        }
+
+        @Override
         public @Nullable RequestTrace getTrace() {
             return callback.getTrace();
         }

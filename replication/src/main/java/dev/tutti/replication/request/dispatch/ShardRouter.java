@@ -21,6 +21,7 @@ import dev.tutti.replication.request.RangeScanCommand;
 import dev.tutti.replication.request.ReplicaBinding;
 import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
+import dev.tutti.replication.request.RequestPacer;
 import dev.tutti.replication.request.RequestSettings;
 import dev.tutti.replication.request.RequestTrace;
 import dev.tutti.replication.request.WriteAcknowledgement;
@@ -72,6 +73,11 @@ public final class ShardRouter implements DataService {
 
     public BatchCoordinator getBatches() {
         return batches;
+    }
+
+    @Override
+    public RequestPacer getPacer() {
+        return home.shard.scheduler();
     }
 
     @Override
@@ -259,6 +265,11 @@ public final class ShardRouter implements DataService {
         @Override
         public void onFailure(RequestFailure failure) {
             inbound.execute(() -> callback.onFailure(failure));
+        }
+
+        @Override
+        public boolean isBackground() {
+            return callback.isBackground();
         }
 
         @Override

@@ -80,7 +80,9 @@ sealed class FetchAttempt extends ReadAttempt permits ConfirmingFetchAttempt {
     @Override
     void complete() {
         long nowNanos = context.shard.getMonotonicNanos();
-        context.hedgePolicy.recordRead(nowNanos - startNanos);
+        if (!read.isPaced()) {
+            context.hedgePolicy.recordRead(nowNanos - startNanos);
+        }
         if (!read.acceptReplicas(route, getSucceededMask())) {
             return;
         }

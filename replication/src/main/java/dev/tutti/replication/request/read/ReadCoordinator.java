@@ -41,7 +41,7 @@ public final class ReadCoordinator {
             ConsistencyLevel consistency,
             RequestCallback<ReadResult> callback) {
 
-        if (rangeScan == null && binding == null && callback.getTrace() == null) {
+        if (rangeScan == null && binding == null && callback.getTrace() == null && !callback.isBackground()) {
             coalescer.add(command, consistency, callback);
         } else {
             new ReadRequest(this, command, rangeScan, binding, consistency, callback).start();

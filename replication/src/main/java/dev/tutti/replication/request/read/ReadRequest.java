@@ -208,6 +208,11 @@ final class ReadRequest extends CoordinatedRequest<ReadResult> {
         return binding != null && isBound ? binding.createPolicy() : route.getPolicy(consistency);
     }
 
+    /** Returns whether replicas may delay the read on purpose, so that its latency says nothing about them. */
+    boolean isPaced() {
+        return isBackground && rangeScan != null;
+    }
+
     /** Returns the flags that each {@link ReplicaRead} of this request has. */
     int getReplicaFlags() {
         return binding == null ? 0 : ReplicaRead.REPORTS_INCARNATION;

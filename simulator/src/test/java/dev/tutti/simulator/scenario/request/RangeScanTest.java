@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tutti.core.data.ListedPartition;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.runtime.MessageType;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.PartitionPage;
@@ -12,6 +13,7 @@ import dev.tutti.replication.request.RangeScanCommand;
 import dev.tutti.replication.request.RequestFailure;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.scenario.Scenario;
+import dev.tutti.simulator.workload.BackgroundCallback;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +35,26 @@ class RangeScanTest {
     private final int tableId = keys.getFirst().tableId();
     private final RangeScanCommand listAll = new RangeScanCommand(
             tableId, Long.MIN_VALUE, Long.MAX_VALUE, null, 10, 10, 0, 0, ReadCommand.UNLIMITED_BYTES);
+
+    @Test
+    void listsSameKeysInBackgroundUnderLiveTraffic() {
+        keys.forEach(key -> scenario.writeToAll(key, scenario.createValue(0, 1)));
+        for (int count = 0; count < 4 * keys.size(); count++) {
+            ReadCommand command = listAll.createRead(keys.get(count % keys.size()));
+            scenario.<ReadResult>callDataService(
+                    coordinator, (service, callback) -> service.read(command, ConsistencyLevel.ALL, callback));
+        }
+
+        Object page = scenario.<PartitionPage>callDataService(coordinator, (service, callback) -> {
+            assertThat(service.getPacer().useShare()).isFinite();
+            service.listPartitions(
+                    listAll.withRowLimit(100), ConsistencyLevel.QUORUM, new BackgroundCallback<>(callback));
+        });
+
+        assertThat(((PartitionPage) page).partitions())
+                .extracting(ListedPartition::key)
+                .isEqualTo(keys);
+    }
 
     @Test
     void listsEveryKeyOnceWhenEachIsOnOneReplica() {

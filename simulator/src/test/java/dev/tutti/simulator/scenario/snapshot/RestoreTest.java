@@ -11,6 +11,7 @@ import dev.tutti.cluster.metadata.ColumnKind;
 import dev.tutti.cluster.metadata.RestoreState;
 import dev.tutti.cluster.metadata.Role.Grant;
 import dev.tutti.cluster.metadata.Role.Permission;
+import dev.tutti.cluster.metadata.Role.Priority;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.metadata.TableMetadata.ColumnDrop;
 import dev.tutti.cluster.metadata.TypeMetadata.Field;
@@ -243,11 +244,16 @@ class RestoreTest {
     void noEpochHasRoleWithoutItsPermissions() {
         var kept = new Grant(KEYSPACE, Permission.READ);
         List<Role> roles = IntStream.range(0, 3)
-                .mapToObj(index ->
-                        new Role("service" + index, null, false, List.of(kept, new Grant("billing", Permission.READ))))
+                .mapToObj(index -> new Role(
+                        "service" + index,
+                        null,
+                        false,
+                        List.of(kept, new Grant("billing", Permission.READ)),
+                        Priority.BACKGROUND))
                 .toList();
         scenario.cluster.addMetadataObserver(metadata -> assertThat(metadata.getRoles())
-                .allSatisfy(role -> assertThat(role.grants()).containsExactly(kept)));
+                .allSatisfy(role -> assertThat(role.grants()).containsExactly(kept))
+                .allSatisfy(role -> assertThat(role.priority()).isEqualTo(Priority.BACKGROUND)));
 
         RestoreProgress progress = scenario.simulation.await(startRestore(new Catalog(List.of(), List.of(), roles)));
 

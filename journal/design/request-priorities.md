@@ -1,0 +1,33 @@
+# Request priorities
+
+## Problem
+
+A scan ran like any read: on the loop if its blocks were in memory, and otherwise on a read thread of normal priority. Its requests took milliseconds, so they
+were hedged, made their coordinators avoid healthy replicas for all reads, and counted as slow live requests in the [scheduler](background-scheduler.md).
+
+## Options
+
+These were judged by reasoning, and only the last was built.
+
+| Option | Verdict |
+|---|---|
+| A rate limit for each role | Needs tuning, and wastes an idle cluster |
+| Only make a replica's listing a background slice | With 64 threads the queue at a replica is longer than the 250 ms after which its coordinator suspects it. Every waiting page holds 2 MiB of result memory, behind which `LIMIT 10` queues |
+| Only delay statements at the coordinator | A replica still merges on its loop, and one replica can be the target of 150 coordinators |
+| Refuse what has waited too long | A batch job would need retries, and most have few |
+| **Both delays, each with a deadline after which the work runs anyway** | Built |
+
+## Design
+
+| Where | Rule | Deadline |
+|---|---|---|
+| Coordinator, `BackgroundQueue` | Running background statements weigh at most 16 times the smaller of the processor's and the disk's share. A page of a scan weighs 8. Another statement weighs 1. Each 16 KiB of a request add 1 | 500 ms |
+| Replica, `JobKind.SCAN` | A listing is a slice on a thread of low priority, and shares the budget with compaction and snapshots | 100 ms |
+
+- The coordinator limits concurrency, and charges no time. A statement's cost is spread over several nodes, and a slow replica then slows the job by itself.
+- A slice that runs at its deadline pays nothing. Otherwise a large job could keep the credit negative, and stop compaction and repair.
+- The deadlines give a job a minimum rate, which is its concurrency divided by 0.6 s. A job with tens of thousands of requests in flight is therefore not contained.
+- A page ends after the listing during which it reaches 100 ms, so that other jobs get their turn.
+- Without live traffic both rules are off, since a share of 2 is still less than an idle node can do. Traffic counts as live from 32 requests a second on one shard.
+- A write carries no priority to its replicas. They share one log, so delaying it there would gain nothing.
+- An aggregate or a filter may be unable to return a short page. Unless its role has the background priority, its listings stop yielding after 500 ms.

@@ -1,0 +1,21 @@
+package dev.tutti.replication.request;
+
+/** Tells how much room live requests leave for background ones. Confined to one shard's loop. */
+public interface RequestPacer {
+    /** For a service without a scheduler. */
+    RequestPacer UNLIMITED = new RequestPacer() {
+        @Override
+        public void recordLiveRequest() {}
+
+        @Override
+        public double useShare() {
+            return Double.POSITIVE_INFINITY;
+        }
+    };
+
+    /** Records a read or write that is not background work. */
+    void recordLiveRequest();
+
+    /** Records that background requests run, and returns their share: at most 2, or infinite without live traffic. */
+    double useShare();
+}
