@@ -106,6 +106,7 @@
 - [What broke at 30, 150 and 1,000 nodes](measurements/fleet-scale.md)
 - [The headline at Zolt's rate, transactions and logins on a quiet machine](measurements/headline-at-zolts-rate.md)
 - [Latency through a rack outage](measurements/outage-latency.md)
+- [What limits saturation](measurements/saturation-limits.md)
 - [Every statement kind beside Cassandra](measurements/statement-kinds.md)
 - [Seeds, scripts and CPU after the restructuring](measurements/sweep-after-restructuring.md)
 - [The tail on 8-core nodes, by cause](measurements/tail-latency.md)
