@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The machine's file system. */
-public final class DiskFileSystem implements FileSystem {
+public sealed class DiskFileSystem implements FileSystem permits ScratchFileSystem {
     /** A file takes three descriptors, so read-only files get 10% of the limit; see {@link DescriptorShare}. */
     private static final int DESCRIPTOR_LIMIT_PER_READ_ONLY_FILE = 30;
 

@@ -6,7 +6,7 @@ import dev.tutti.replication.DataNode;
 import dev.tutti.server.NodeStack;
 import dev.tutti.server.config.Configuration;
 import dev.tutti.server.config.SecuritySettings;
-import dev.tutti.server.runtime.DiskFileSystem;
+import dev.tutti.server.runtime.ScratchFileSystem;
 import dev.tutti.server.runtime.Sockets;
 import dev.tutti.server.security.ClusterCredentials;
 import dev.tutti.server.security.NodeCredentials.Account;
@@ -146,7 +146,7 @@ final class ScratchCluster implements AutoCloseable {
         if (isLowPriority) {
             stack.demoteLoops();
         }
-        var _ = stack.startServices(new DiskFileSystem(), directory.resolve(address), _ -> {})
+        var _ = stack.startServices(new ScratchFileSystem(), directory.resolve(address), _ -> {})
                 .handle((services, failure) ->
                         failure == null ? startup.complete(services) : startup.completeExceptionally(failure));
         return startup.thenApply(NodeStack.Services::dataNode);
