@@ -40,6 +40,9 @@ final class ScratchCluster implements AutoCloseable {
             List.of("127.255.255.1", "127.255.255.2", "127.255.255.3", "127.255.255.4");
     private static final int FOUNDING_NODE_COUNT = 3;
 
+    /** The JVM compiles a method after 200 calls, and checks the count at every 128th. */
+    private static final int STATUS_REQUEST_COUNT = 300;
+
     /**
      * Flushes, compactions, cache misses and a catch-up occur within seconds. There are enough ranges for the code that
      * runs per range to be compiled.
@@ -114,6 +117,14 @@ final class ScratchCluster implements AutoCloseable {
         node.closeStorage();
         node.stack().close();
         return clients.getLast();
+    }
+
+    /** Makes the first node's shards report their status until that code is compiled. Does not wait for them. */
+    void requestStatusRepeatedly() {
+        DataNode node = nodes.getFirst().startup().resultNow().dataNode();
+        for (int count = 0; count < STATUS_REQUEST_COUNT; count++) {
+            var _ = node.getStatus();
+        }
     }
 
     /** Starts the failed node again. The result completes when it has caught up. */

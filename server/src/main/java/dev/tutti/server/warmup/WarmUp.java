@@ -97,6 +97,7 @@ public final class WarmUp {
             var load = new SyntheticLoad(cluster.start(deadlineNanos));
             long requestCount = load.runBatches();
             load.removeClient(cluster.failNode());
+            cluster.requestStatusRepeatedly();
             requestCount += runLoad(load, OUTAGE_NANOS, isOver);
             requestCount += isOver.getAsBoolean() ? 0 : runLoadUntil(load, cluster.restartNode(), isOver);
             requestCount += isOver.getAsBoolean() ? 0 : runLoadUntil(load, cluster.addNode(), isOver);
