@@ -69,6 +69,7 @@
 - [Request priorities](design/request-priorities.md)
 - [Changing the shard count](design/resharding.md)
 - [Confirming a restarted disk](design/restarted-disks.md)
+- [Restoring by ingesting files](design/restore-by-ingest.md)
 - [One canonical row format, with tombstones as rows](design/row-format.md)
 - [Scans](design/scans.md)
 - [Securing the server](design/server-security.md)

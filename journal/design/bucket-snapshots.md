@@ -38,3 +38,21 @@ Avoiding it needs a snapshot that adds another replica's recent writes to the ab
 | How is a large file stored? | One object, by multipart upload in chunks of 8 MiB | An object per chunk, which multiplies the requests of each later check by up to 32 |
 | How is it paced? | Disk reads are ordinary slices. Requests wait for their turn and pay their processor time | Ordinary slices for both: a slow server would count as a busy disk and hold a slot, and so stall compaction and repair |
 | Which HTTP client? | The JDK's `HttpURLConnection` | Netty's, of another version than the node's, or Apache's. The SDK still adds 9.4 MB |
+
+## Measurements
+
+Three nodes, SeaweedFS and a proxy shared three cores of a busy machine. The data was 12,000 values of 32 kB, one client kept writing, and the schedule's interval was 15 s.
+
+| Run | Result |
+|---|---|
+| The first snapshot, during the load | 908 MiB in 21 s, for 366 MiB of values: recent files span all ranges, so each replica uploads them |
+| The next one, after compaction | 377 MiB in 9.6 s |
+| Each later one | 5 to 8 MiB of 406 MiB in 4.3 to 5.5 s, of which the capture is about 4 s |
+| The bucket with three kept snapshots | 438 MB, for 425 MB in each |
+| The command at 60 MB/s, killed after 10 s and repeated | It waited 20 s, and uploaded 235 of 406 MiB |
+| The server hung for 100 s | Clients saw no error, `tutti status` warned, and a snapshot was complete 5 s after its return |
+| The coordinator paused for 70 s during a capture | Another node began after 37 s and uploaded the paused node's share, 117 MiB. The paused one failed its attempt when it woke, and its next share was 8 MiB |
+| All nodes killed, and the latest snapshot restored into four | All 27,573 writes acknowledged before its start, every value intact, and `tutti verify` passed |
+
+A truncated XML response made the SDK fail without a retry, so the client now retries every `SdkClientException`.
+The effect of an upload on request latency was not measured, and no run used AWS itself.

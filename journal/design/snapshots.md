@@ -30,7 +30,7 @@ a rack down.
 | Who keeps the state? | The mount, and each table's comment; requests last 5 s and can be repeated | Jobs on the nodes, with their own recovery |
 | How are rows restored? | Every node scans parts and writes at QUORUM | Ingesting files: faster, but ids and stamps must be rewritten anyway, and each replica would have to prove that it got them |
 
-The alternatives were not built. A restore that was interrupted while it removed the tables' markers could not tell its finished
+[Ingesting](restore-by-ingest.md) and a [shared store in a bucket](bucket-snapshots.md) came later; the other alternatives were not built. A restore that was interrupted while it removed the tables' markers could not tell its finished
 tables from foreign ones. It now first marks all of them as written.
 
 One run on a busy host, with 4.5 million `zolt` rows (200 MiB), nodes of two CPUs and 1 GiB, and one disk for nodes and snapshots:

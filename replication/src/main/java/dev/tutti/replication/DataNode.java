@@ -25,6 +25,8 @@ import dev.tutti.replication.request.routing.NodeSuspicions;
 import dev.tutti.replication.scheduler.BackgroundController;
 import dev.tutti.replication.scheduler.PacedScheduler;
 import dev.tutti.replication.snapshot.DeletionMigrator;
+import dev.tutti.replication.snapshot.IngestParticipant;
+import dev.tutti.replication.snapshot.PartOpener;
 import dev.tutti.replication.snapshot.RestoreService;
 import dev.tutti.replication.snapshot.SnapshotBatches;
 import dev.tutti.replication.snapshot.SnapshotService;
@@ -87,12 +89,10 @@ public final class DataNode {
         DeletionMigrator.start(cluster, controlLoop);
         cluster.setHeldRangeSource(this::listHeldRanges);
         HandoverReceiver.register(controlRpc, contexts.getFirst(), dataServices.getFirst());
-        restores = new RestoreService(
-                cluster,
-                contexts.stream().map(ShardContext::loop).toList(),
-                dataServices,
-                environment.fileSystem(),
-                environment.objectStores());
+        var parts = new PartOpener(environment.fileSystem(), environment.objectStores());
+        shards.forEach(shard ->
+                shard.context().loop().execute(new IngestParticipant(shard.context(), shard.replica(), parts)::start));
+        restores = new RestoreService(cluster, contexts, dataServices, parts);
     }
 
     /**

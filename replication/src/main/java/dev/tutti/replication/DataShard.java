@@ -30,7 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** The parts of a node that run on one shard loop. */
-record DataShard(ShardContext context, Coordinator coordinator, TransactionCoordinator transactions) {
+record DataShard(ShardContext context, Replica replica, Coordinator coordinator, TransactionCoordinator transactions) {
     /** Checks the shard's recovered storage against its peers before serving it. Call this on the shard's loop. */
     static CompletableFuture<DataShard> start(
             NodeEnvironment environment,
@@ -118,6 +118,6 @@ record DataShard(ShardContext context, Coordinator coordinator, TransactionCoord
                 environment.evaluatorFactory().get(),
                 maxClockOffsetMicros);
         transactions.start(coordinator.forwarder(), replicaServer);
-        return new DataShard(context, coordinator, transactions);
+        return new DataShard(context, replica, coordinator, transactions);
     }
 }

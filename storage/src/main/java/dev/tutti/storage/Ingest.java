@@ -19,6 +19,12 @@ public interface Ingest {
     IncomingFile receiveFile(ShippedFile description);
 
     /**
+     * Does the slow part of {@link #commit} early, so that it then only edits the manifest, before any later edit. Nothing may
+     * be appended afterwards, and {@link #abort} must wait for the result. Call on the loop.
+     */
+    CompletableFuture<Void> prepare();
+
+    /**
      * Makes everything appended durable, then visible at once; it waits while compaction is far behind. If it fails,
      * its files are dropped. Call on the loop.
      */

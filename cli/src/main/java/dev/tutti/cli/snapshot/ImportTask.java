@@ -12,6 +12,7 @@ import dev.tutti.server.api.AdminEndpoint;
 import dev.tutti.server.backup.SavedBatches;
 import dev.tutti.server.backup.SnapshotManifest;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -73,20 +74,21 @@ sealed interface ImportTask {
         @Override
         public long run(LocationOptions directory, Caller caller) {
             long rowCount = 0;
-            byte[] afterKey = null;
-            do {
-                ImportProgress step = caller.call(
-                        AdminEndpoint.IMPORT_PART,
-                        new PartImportRequest(
-                                target,
-                                directory.getDirectory().root().toString(),
-                                partName,
-                                ranges.toByteArray(),
-                                afterKey,
-                                directory.findBucket()));
+            var remaining = new ArrayDeque<PartImportRequest>();
+            remaining.push(new PartImportRequest(
+                    target,
+                    directory.getDirectory().root().toString(),
+                    partName,
+                    ranges.toByteArray(),
+                    null,
+                    directory.findBucket(),
+                    true));
+            while (!remaining.isEmpty()) {
+                PartImportRequest request = remaining.pop();
+                ImportProgress step = caller.call(AdminEndpoint.IMPORT_PART, request);
                 rowCount += step.rowCount();
-                afterKey = step.lastKey();
-            } while (afterKey != null);
+                request.listRemainders(step).forEach(remaining::push);
+            }
             return rowCount;
         }
     }

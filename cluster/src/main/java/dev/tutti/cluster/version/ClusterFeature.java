@@ -40,6 +40,8 @@ public enum ClusterFeature {
     /** A role can have a priority, and a read tells its replicas whether it is background work. */
     REQUEST_PRIORITIES(5),
 
+    /** A replica reads a batch of a snapshot's rows, and admits it as files. */
+    RESTORE_INGEST(5),
     /** A column can be a counter. */
     COUNTERS(5),
     /** Replicas have {@link dev.tutti.cluster.metadata.InternalTable}s, take forwarded statements, and vote on conditional ones. */

@@ -241,6 +241,11 @@ public final class Convergence {
         lastAdmittedHlcTime = hlcTime;
     }
 
+    /** See {@link ClosedTimestampPublisher#keepOpenUntil}. */
+    public CompletableFuture<Void> keepOpenUntil(long hlcTime, CompletableFuture<Void> commit) {
+        return closedTimestampPublisher.keepOpenUntil(hlcTime, commit);
+    }
+
     /** Records that an admitted write did not become durable, in the task that learns of the failure. */
     public void recordLostWrite(int keyspaceId, int range, long hlcTime) {
         RangeReplica replica = table.getReplica(keyspaceId, range);

@@ -9,18 +9,22 @@ import dev.tutti.core.data.RangeScanScope;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.ReadResultBuilder;
 import dev.tutti.core.data.Tokens;
+import dev.tutti.core.runtime.Futures;
 import dev.tutti.replication.ShardContext;
 import dev.tutti.replication.convergence.Convergence;
 import dev.tutti.replication.convergence.PartitionSummarizer;
 import dev.tutti.replication.convergence.PartitionSummary;
 import dev.tutti.replication.convergence.recovery.ReplicaEligibility;
+import dev.tutti.storage.Ingest;
 import dev.tutti.storage.ReadCallback;
 import dev.tutti.storage.StorageException;
 import dev.tutti.storage.WriteAdmission;
 import dev.tutti.storage.WriteCallback;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -63,13 +67,9 @@ public final class Replica {
         if (table == null) {
             return;
         }
-        if (!shard.cluster().getTimeService().getClusterClock().tryReach(times.maxHlcTime())) {
-            responder.respond(ReplicaStatus.CLOCK_AHEAD, 0);
-        } else if (times.minHlcTime() <= convergence.getClosedTimestamp()) {
-            responder.respond(ReplicaStatus.TIMESTAMP_CLOSED, convergence.getClosedTimestamp());
-        } else if (table.gracePolicy().isBackdated(times.minTimestamp(), times.maxHlcTime())
-                || times.minTimestamp() <= convergence.getTimestampFloor(table.id())) {
-            responder.respond(ReplicaStatus.BACKDATED, 0);
+        ReplicaStatus status = checkTimes(table, times);
+        if (status != ReplicaStatus.OK) {
+            responder.respond(status, status == ReplicaStatus.TIMESTAMP_CLOSED ? convergence.getClosedTimestamp() : 0);
         } else if (eligibility.canAdmit(table.keyspaceId(), range)) {
             admit(new AdmittedWrite(fence, table.keyspaceId(), range, mutation, times, responder));
         } else if (mayWait) {
@@ -80,6 +80,56 @@ public final class Replica {
         } else {
             responder.respond(ReplicaStatus.NOT_READY, 0);
         }
+    }
+
+    private ReplicaStatus checkTimes(TableMetadata table, Mutation.Times times) {
+        if (!shard.cluster().getTimeService().getClusterClock().tryReach(times.maxHlcTime())) {
+            return ReplicaStatus.CLOCK_AHEAD;
+        }
+        if (times.minHlcTime() <= convergence.getClosedTimestamp()) {
+            return ReplicaStatus.TIMESTAMP_CLOSED;
+        }
+        boolean isBackdated = table.gracePolicy().isBackdated(times.minTimestamp(), times.maxHlcTime())
+                || times.minTimestamp() <= convergence.getTimestampFloor(table.id());
+        return isBackdated ? ReplicaStatus.BACKDATED : ReplicaStatus.OK;
+    }
+
+    /**
+     * Like {@link #write}, for prepared files whose atoms have one HLC time. Call it in the task that checks the fence.
+     *
+     * @param hashesByRange the sums of the hashes of the files' mutations
+     */
+    public CompletableFuture<ReplicaStatus> ingest(
+            TableMetadata table, BitSet ranges, Map<Integer, Long> hashesByRange, Mutation.Times times, Ingest files) {
+        int keyspaceId = table.keyspaceId();
+        long hlcTime = times.maxHlcTime();
+        ReplicaStatus status = ranges.stream().allMatch(range -> eligibility.canAdmit(keyspaceId, range))
+                ? checkTimes(table, times)
+                : ReplicaStatus.NOT_READY;
+        if (status != ReplicaStatus.OK) {
+            return CompletableFuture.completedFuture(status);
+        }
+        hashesByRange.forEach((range, hash) -> convergence.recordAdmittedWrite(keyspaceId, range, hlcTime, hash));
+        CompletableFuture<Void> commit = files.commit().whenComplete((_, failure) -> {
+            if (failure != null) {
+                hashesByRange.keySet().forEach(range -> convergence.recordLostWrite(keyspaceId, range, hlcTime));
+            }
+        });
+        return convergence
+                .keepOpenUntil(hlcTime, commit)
+                .thenCompose(_ -> Futures.collect(ranges.stream()
+                        .mapToObj(range -> checkAcknowledgement(keyspaceId, range))
+                        .toList()))
+                .thenApply(verdicts -> verdicts.contains(false) ? ReplicaStatus.NOT_READY : ReplicaStatus.OK);
+    }
+
+    private CompletableFuture<Boolean> checkAcknowledgement(int keyspaceId, int range) {
+        if (!barrier.isSuspended(range)) {
+            return CompletableFuture.completedFuture(eligibility.canAcknowledge(keyspaceId, range));
+        }
+        var resumption = new CompletableFuture<Void>();
+        barrier.deferTask(range, () -> resumption.complete(null));
+        return resumption.thenCompose(_ -> checkAcknowledgement(keyspaceId, range));
     }
 
     private void admit(AdmittedWrite write) {

@@ -9,10 +9,10 @@ import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.PendingChange;
 import dev.tutti.cluster.metadata.RestoreState;
 import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.runtime.EventLoop;
-import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.core.runtime.Futures;
-import dev.tutti.core.runtime.ObjectStore;
+import dev.tutti.replication.ShardContext;
 import dev.tutti.replication.request.DataService;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CompletionRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.ImportProgress;
@@ -27,12 +27,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 
 /**
- * A node's side of a restore. It keeps no state, so any request can be repeated, on any node. Thread-safe.
+ * A node's side of a restore. It keeps no state of a restore, so any request can be repeated, on any node. Thread-safe.
  *
  * <p>A restore never undoes a delete, because it writes only to tables that it created itself. Until it completes they
  * have a {@link RestoreState}, and a grace period so long that they accept the original timestamps and keep the
@@ -45,23 +45,20 @@ public final class RestoreService {
     private final ClusterService cluster;
     private final List<EventLoop> loops;
     private final List<DataService> dataServices;
-    private final FileSystem fileSystem;
-    private final Function<BucketLocation, ObjectStore> objectStores;
+    private final PartOpener parts;
+    private final List<IngestCoordinator> ingestCoordinators;
     private final AtomicInteger importCount = new AtomicInteger();
-    private final AtomicInteger readTimeoutCount = new AtomicInteger();
 
-    /** Each of dataServices is confined to the loop with its index. */
+    /** Each of dataServices is confined to the loop of the shard with its index. */
     public RestoreService(
-            ClusterService cluster,
-            List<EventLoop> loops,
-            List<DataService> dataServices,
-            FileSystem fileSystem,
-            Function<BucketLocation, ObjectStore> objectStores) {
+            ClusterService cluster, List<ShardContext> shards, List<DataService> dataServices, PartOpener parts) {
         this.cluster = cluster;
-        this.loops = loops;
         this.dataServices = dataServices;
-        this.fileSystem = fileSystem;
-        this.objectStores = objectStores;
+        this.parts = parts;
+        loops = shards.stream().map(ShardContext::loop).toList();
+        ingestCoordinators = shards.stream()
+                .map(shard -> new IngestCoordinator(shard, parts))
+                .toList();
     }
 
     /** Creates what is missing of the catalog. Changes nothing if one of its tables exists outside this restore. */
@@ -99,26 +96,30 @@ public final class RestoreService {
     }
 
     public CompletableFuture<ImportProgress> importPart(PartImportRequest request) {
-        BucketLocation bucket = request.bucket();
-        FileSystem source = bucket == null ? fileSystem : new BucketFileSystem(objectStores.apply(bucket), bucket);
-        return callRestorer(
-                request.target(),
-                (loop, restorer) -> PartImport.run(loop, source, restorer, request, readTimeoutCount));
+        return callOnNextShard(shard -> {
+            Function<PartImportRequest, CompletableFuture<ImportProgress>> importByWrites = step -> {
+                RowRestorer restorer = createRestorer(shard, step.target());
+                return PartImport.run(loops.get(shard), parts, restorer.converter(), step, restorer);
+            };
+            return request.acceptsFewerRanges() && cluster.getMetadata().isEnabled(ClusterFeature.RESTORE_INGEST)
+                    ? ingestCoordinators.get(shard).importPart(request, importByWrites)
+                    : importByWrites.apply(request);
+        });
     }
 
     public CompletableFuture<Void> importPage(PageImportRequest request) {
-        return callRestorer(request.target(), (_, restorer) -> restorer.writePage(request.partitions()));
+        return callOnNextShard(shard -> createRestorer(shard, request.target()).writePage(request.partitions()));
     }
 
-    private <T> CompletableFuture<T> callRestorer(
-            RestoreTarget target, BiFunction<EventLoop, RowRestorer, CompletableFuture<T>> operation) {
+    private <T> CompletableFuture<T> callOnNextShard(IntFunction<CompletableFuture<T>> operation) {
         int shard = Math.floorMod(importCount.getAndIncrement(), loops.size());
-        EventLoop loop = loops.get(shard);
-        return Futures.callOn(loop, () -> {
-            TableMetadata table = requireMarkedTable(target, cluster.getMetadata());
-            return operation.apply(
-                    loop, new RowRestorer(loop, dataServices.get(shard), cluster, target.table(), table));
-        });
+        return Futures.callOn(loops.get(shard), () -> operation.apply(shard));
+    }
+
+    private RowRestorer createRestorer(int shard, RestoreTarget target) {
+        return new RowRestorer(
+                new BulkWriter(loops.get(shard), dataServices.get(shard), cluster),
+                new RowConverter(target.table(), requireMarkedTable(target, cluster.getMetadata())));
     }
 
     public CompletableFuture<Void> recordProgress(ProgressRequest request) {
@@ -192,7 +193,7 @@ public final class RestoreService {
         return describeRestore(target).findProgress(table).isPresent();
     }
 
-    private static TableMetadata requireMarkedTable(RestoreTarget target, ClusterMetadata metadata) {
+    static TableMetadata requireMarkedTable(RestoreTarget target, ClusterMetadata metadata) {
         TableMetadata table = requireTable(target, metadata);
         if (!isMarked(target, table)) {
             throw new SnapshotException("the restore of table " + target.table().getQualifiedName()

@@ -10,8 +10,11 @@ import dev.tutti.cluster.metadata.Role.Priority;
 import dev.tutti.cluster.metadata.TableMetadata.ColumnDrop;
 import dev.tutti.cluster.metadata.TableOptions;
 import dev.tutti.cluster.metadata.TypeMetadata;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -248,6 +251,7 @@ public final class SnapshotProtocol {
      *
      * @param afterKey null at first; then the {@link ImportProgress#lastKey} of the previous request
      * @param bucket replaces directory if it is not null
+     * @param acceptsFewerRanges whether the command reads {@link ImportProgress#rangeBits}, which ingesting needs
      */
     public record PartImportRequest(
             RestoreTarget target,
@@ -255,10 +259,41 @@ public final class SnapshotProtocol {
             String partName,
             byte[] rangeBits,
             byte @Nullable [] afterKey,
-            @JsonProperty(required = false) @Nullable BucketLocation bucket) {}
+            @JsonProperty(required = false) @Nullable BucketLocation bucket,
+            @JsonProperty(required = false) boolean acceptsFewerRanges) {
+        PartImportRequest withRanges(BitSet ranges) {
+            return withPosition(ranges, afterKey);
+        }
 
-    /** @param lastKey the last partition that is restored; null if none remains */
-    public record ImportProgress(long rowCount, byte @Nullable [] lastKey) {}
+        private PartImportRequest withPosition(BitSet ranges, byte @Nullable [] key) {
+            return new PartImportRequest(
+                    target, directory, partName, ranges.toByteArray(), key, bucket, acceptsFewerRanges);
+        }
+
+        /** Returns the requests for what this one has left, given its response. */
+        public List<PartImportRequest> listRemainders(ImportProgress progress) {
+            BitSet advanced = BitSet.valueOf(Objects.requireNonNullElse(progress.rangeBits(), rangeBits));
+            BitSet untouched = BitSet.valueOf(rangeBits);
+            untouched.andNot(advanced);
+            var remainders = new ArrayList<PartImportRequest>();
+            if (!untouched.isEmpty()) {
+                remainders.add(withRanges(untouched));
+            }
+            if (progress.lastKey() != null) {
+                remainders.add(withPosition(advanced, progress.lastKey()));
+            }
+            return remainders;
+        }
+    }
+
+    /**
+     * @param lastKey the last partition of rangeBits that is restored; null if none remains
+     * @param rangeBits the ranges that the node has worked on; null for all of the request's
+     */
+    public record ImportProgress(
+            long rowCount,
+            byte @Nullable [] lastKey,
+            @JsonProperty(required = false) byte @Nullable [] rangeBits) {}
 
     /** @param partitions serialized mutations of the table: a page of a snapshot of format version 1 */
     public record PageImportRequest(RestoreTarget target, byte[] partitions) {}

@@ -83,6 +83,18 @@ class PacedSchedulerTest {
     }
 
     @Test
+    void remoteSliceDelaysOthersOnlyByItsProcessorTime() {
+        loop.execute(() -> {
+            var _ = scheduler.runRemote(JobKind.SNAPSHOT, () -> blockedNanos += TimeUnit.MINUTES.toNanos(1));
+        });
+        simulation.runFor(Duration.ofMillis(100));
+        startEndlessJob(JobKind.REPAIR);
+
+        assertThat(blockedNanos).isGreaterThanOrEqualTo(TimeUnit.MINUTES.toNanos(1));
+        assertThat(measureShare()).isCloseTo(BackgroundShare.MAX_SHARE, withinPercentage(5));
+    }
+
+    @Test
     void staysNearMinimumShareIfMoreSlowsRequests() {
         startSlowRequests(() -> !controller.getProcessor().isAtMinimum());
         startEndlessJob(JobKind.REPAIR);

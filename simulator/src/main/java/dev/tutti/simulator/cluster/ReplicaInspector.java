@@ -57,12 +57,17 @@ public final class ReplicaInspector {
 
     /** @throws StorageException if a scan meets a damaged file */
     public ReplicaInspector(SimulatedCluster cluster) throws StorageException {
+        this(cluster, SimulatedCluster.TABLES);
+    }
+
+    /** Inspects other tables, whose rows have the form of the workload's. */
+    public ReplicaInspector(SimulatedCluster cluster, List<String> tableNames) throws StorageException {
         metadata = cluster.getLatestMetadata();
         nowSeconds = cluster.getTrueWallMicros() / 1_000_000;
         var ranges = new BitSet();
         ranges.set(0, metadata.getRangeCount());
         List<Integer> tableIds = metadata.getTables().stream()
-                .filter(table -> SimulatedCluster.TABLES.contains(table.name()))
+                .filter(table -> tableNames.contains(table.name()))
                 .map(TableMetadata::id)
                 .toList();
         var request = new ScanRequest(tableIds, ranges, ScanRequest.ALL_HLC_TIMES, null);

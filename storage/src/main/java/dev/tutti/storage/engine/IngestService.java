@@ -94,6 +94,7 @@ final class IngestService {
         private byte @Nullable [] lastRowKey;
         private byte[] lastFirstCell = Bytes.EMPTY;
         private boolean isEnded;
+        private @Nullable CompletableFuture<List<SortedFile>> preparation;
 
         /** Set while an append runs, so it stays set after one that failed. */
         private boolean isIncomplete;
@@ -104,7 +105,7 @@ final class IngestService {
 
         @Override
         public void append(PartitionKey key, byte[] rows, int offset, int length) throws IOException {
-            if (isEnded || isIncomplete) {
+            if (isEnded || isIncomplete || preparation != null) {
                 throw new IOException("the ingest has ended or failed");
             }
             isIncomplete = true;
@@ -152,6 +153,18 @@ final class IngestService {
         }
 
         @Override
+        public CompletableFuture<Void> prepare() {
+            return finishFiles().thenAccept(_ -> {});
+        }
+
+        private CompletableFuture<List<SortedFile>> finishFiles() {
+            if (preparation == null) {
+                preparation = commitBarrier.get().thenCompose(_ -> tasks.runPaced(JobKind.FLUSH, writer::finish));
+            }
+            return preparation;
+        }
+
+        @Override
         public CompletableFuture<Void> commit() {
             if (isEnded
                     || isIncomplete
@@ -161,9 +174,7 @@ final class IngestService {
                 return CompletableFuture.failedFuture(new IOException("the ingest has ended or failed"));
             }
             isEnded = true;
-            return commitBarrier
-                    .get()
-                    .thenCompose(_ -> tasks.runPaced(JobKind.FLUSH, writer::finish))
+            return finishFiles()
                     .whenComplete((_, failure) -> {
                         if (failure != null) {
                             deleteFiles();

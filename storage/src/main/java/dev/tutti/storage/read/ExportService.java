@@ -8,6 +8,7 @@ import dev.tutti.storage.ShippedFile;
 import dev.tutti.storage.StorageSettings;
 import dev.tutti.storage.catalog.DamageTracker;
 import dev.tutti.storage.catalog.FileCatalog;
+import dev.tutti.storage.file.FileSet;
 import dev.tutti.storage.file.FileSummary.TableSummary;
 import dev.tutti.storage.file.LiveFile;
 import dev.tutti.storage.file.SortedFile;
@@ -85,8 +86,11 @@ public final class ExportService {
 
     /** Estimates the stored size of the tables and ranges of request. */
     public long estimateBytes(ScanRequest request) {
-        var selection = new KeySelection(request, settings.rangeCount());
-        return (long) catalog.getView().files().select(selection).stream()
+        return estimateBytes(catalog.getView().files(), new KeySelection(request, settings.rangeCount()));
+    }
+
+    public static long estimateBytes(FileSet files, KeySelection selection) {
+        return (long) files.select(selection).stream()
                 .mapToDouble(source -> estimateSelectedBytes(source, selection))
                 .sum();
     }

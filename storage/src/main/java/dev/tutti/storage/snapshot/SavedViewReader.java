@@ -10,6 +10,7 @@ import dev.tutti.storage.file.FileSet;
 import dev.tutti.storage.file.FileStore;
 import dev.tutti.storage.file.LiveFile;
 import dev.tutti.storage.file.SortedFile;
+import dev.tutti.storage.read.ExportService;
 import dev.tutti.storage.read.ScanService;
 import dev.tutti.storage.rows.KeySelection;
 import java.io.Closeable;
@@ -58,6 +59,11 @@ public final class SavedViewReader implements Closeable {
                         file.getSummary().tables().stream().anyMatch(table -> !tableIds.contains(table.tableId())))
                 .map(SortedFile::getId)
                 .collect(Collectors.toSet());
+    }
+
+    /** Estimates the size in files of the tables and ranges of request. Does not block. */
+    public long estimateBytes(ScanRequest request) {
+        return ExportService.estimateBytes(new FileSet(files), new KeySelection(request, settings.rangeCount()));
     }
 
     /** The scanner is valid until this reader is closed. Does not block. */

@@ -8,6 +8,7 @@ import dev.tutti.replication.convergence.state.ConvergenceContext;
 import dev.tutti.replication.convergence.state.ReplicaTable;
 import dev.tutti.replication.convergence.state.ReshardedState;
 import dev.tutti.replication.convergence.state.StateStore;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,10 @@ public final class ClosedTimestampPublisher {
     private final ReplicaTable table;
     private final StateStore store;
     private final PurgeRules purgeRules;
+
+    /** The HLC times of the admitted files that are not durable yet. */
+    private final List<Long> openHlcTimes = new ArrayList<>();
+
     private long closedTimestamp;
     private long durableClosedTimestamp;
 
@@ -124,18 +129,36 @@ public final class ClosedTimestampPublisher {
                 : durableClosedTimestamp;
     }
 
-    private CompletableFuture<Void> raiseTo(long newClosedTimestamp) {
+    /**
+     * Keeps the closed timestamp below hlcTime until commit has ended, for admitted files, which the log does not order
+     * before it. The result then completes after a further log record, so that a disk that lacks the files has an older log
+     * position.
+     */
+    public CompletableFuture<Void> keepOpenUntil(long hlcTime, CompletableFuture<Void> commit) {
+        openHlcTimes.add(hlcTime);
+        return commit.whenComplete((_, _) -> openHlcTimes.remove(Long.valueOf(hlcTime)))
+                .thenCompose(_ -> saveState());
+    }
+
+    private CompletableFuture<Void> saveState() {
+        return store.saveRecord(
+                CLOSED_TIMESTAMP, new ClosedTimestampState(closedTimestamp, purgeRules.getTimestampFloors()));
+    }
+
+    private CompletableFuture<Void> raiseTo(long dueTimestamp) {
+        long tickMicros = context.settings().getTickMicros();
+        long newClosedTimestamp = openHlcTimes.stream()
+                .mapToLong(hlcTime -> Math.floorDiv(hlcTime - 1, tickMicros) * tickMicros)
+                .reduce(dueTimestamp, Math::min);
         if (newClosedTimestamp <= closedTimestamp) {
             return CompletableFuture.completedFuture(null);
         }
         closedTimestamp = newClosedTimestamp;
         purgeRules.raiseTimestampFloors(newClosedTimestamp);
         // The log orders this after every write admitted under the old closed timestamp.
-        return store.saveRecord(
-                        CLOSED_TIMESTAMP, new ClosedTimestampState(newClosedTimestamp, purgeRules.getTimestampFloors()))
-                .thenRun(() -> {
-                    durableClosedTimestamp = Math.max(durableClosedTimestamp, newClosedTimestamp);
-                    table.getKeyspaces().forEach(keyspace -> keyspace.sums.closeUpTo(durableClosedTimestamp));
-                });
+        return saveState().thenRun(() -> {
+            durableClosedTimestamp = Math.max(durableClosedTimestamp, newClosedTimestamp);
+            table.getKeyspaces().forEach(keyspace -> keyspace.sums.closeUpTo(durableClosedTimestamp));
+        });
     }
 }

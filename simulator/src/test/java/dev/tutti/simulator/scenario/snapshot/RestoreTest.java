@@ -432,7 +432,8 @@ class RestoreTest {
                 part.name(),
                 part.ranges().getFirst().rangeBits(),
                 null,
-                null);
+                null,
+                false);
     }
 
     private void setComment(String table, String comment) {

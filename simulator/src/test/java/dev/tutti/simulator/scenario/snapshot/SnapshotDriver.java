@@ -161,7 +161,8 @@ final class SnapshotDriver {
                     part.name(),
                     part.ranges().getFirst().rangeBits(),
                     null,
-                    bucket);
+                    bucket,
+                    false);
             var progress = scenario.simulation.await(
                     saver.call(node -> node.getRestores().importPart(request)));
             assertThat(progress.lastKey()).isNull();
