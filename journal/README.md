@@ -106,6 +106,7 @@
 - [Final measurements](measurements/final-measurements.md)
 - [What broke at 30, 150 and 1,000 nodes](measurements/fleet-scale.md)
 - [The headline at Zolt's rate, transactions and logins on a quiet machine](measurements/headline-at-zolts-rate.md)
+- [Latency through ring changes, drawn workloads and a long catch-up](measurements/latency-by-event.md)
 - [Latency through a rack outage](measurements/outage-latency.md)
 - [What limits saturation](measurements/saturation-limits.md)
 - [Every statement kind beside Cassandra](measurements/statement-kinds.md)

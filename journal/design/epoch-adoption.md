@@ -16,7 +16,7 @@ A profile of one node with six shards through schema changes, a join, a decommis
 | Comparing the unchanged ranges | | | Still 683, each with its own arrays |
 | The tokens of `system.peers` and `system.local`, per epoch in which a driver asks | | | Up to 12,288 numbers as sorted text, on a shard's loop |
 
-So adoption itself gets cheaper as a cluster grows, and the drivers' reads that follow it get dearer.
+The last column is by calculation. So adoption itself gets cheaper as a cluster grows, and the drivers' reads that follow it cost more.
 
 ## Options
 
@@ -29,3 +29,11 @@ So adoption itself gets cheaper as a cluster grows, and the drivers' reads that 
 | **Compare replica sets by identity first** | An epoch keeps the instances that it does not change |
 | **Encode the tokens on the control loop, once per ring** | A shard only copies them into the rows |
 | **Rehearse `ALTER TABLE` in the warm-up** | The first one took a shard 10 ms, in the parser and in class linking |
+| **Let the rehearsal of a join finish** | On a quiet machine it had met [its deadline](warm-up.md#other-statements) |
+| **List a shard's held ranges from its replicas** | Each replacement, removal and exclusion asks for them. Two streams over all ranges took 6 ms, half of it in linking lambdas |
+| Keep the prepared statements whose tables a schema change leaves alone | Not built. A plan would have to record all that it depends on, and an omission would give wrong answers |
+
+## Result
+
+The longest adoption by one shard in the same scenario fell from 5.0 to 1.8 ms of processor time, in one run each on a busy machine. The changes were not measured apart, and those for 150 nodes not at all.
+[The runs under load](../measurements/latency-by-event.md#ring-changes) still miss 5 ms.

@@ -47,6 +47,5 @@ Computing `system.peers` on a worker was built and dropped: the event that remov
 
 ## Left
 
-- Adopting an epoch takes a shard 5 to 7 ms, in the interpreter, several times per join.
-- Each status request takes every shard 1 to 3 ms, and the benchmark sends two a second during a catch-up.
+- [Adopting an epoch](epoch-adoption.md) and status requests have been shortened since. [Later runs](../measurements/latency-by-event.md) list what remains.
 - Steps of repair take 1 to 3 ms until they are compiled.

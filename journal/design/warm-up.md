@@ -65,7 +65,7 @@ made it worse, at 29,000 requests.
 |---|---|---|
 | 200 requests a second or more | After the catch-up, until the compiler goes idle | At `warm_up_timeout`; below 10,000 a second sooner, down to 40% of it |
 | A new node, under any load | The same, at a low priority | At `warm_up_timeout` |
-| Less load, on [reserved processors](../../docs/configuration.md#processors) | Only the failure, the return and the join | At 40% of `warm_up_timeout` |
+| Less load, on [reserved processors](../../docs/configuration.md#processors) | Only the failure, the return and the join | 40% of `warm_up_timeout` after the warm-up began |
 | Less load otherwise; a restart while no other node serves; one processor | None | |
 
 ## Eight processors
@@ -78,3 +78,23 @@ A node with spare processors now warms up beside its catch-up, with seven compil
 The first version ran the scratch cluster and the compilers at a low priority, to protect the catch-up. It opened the port after 16.7 to 21.7 s, because the
 starved load then needed 11 to 14 s for its minimum of 50,000 requests. Both keep their priority now, and the batches are larger.
 [The measurements](../measurements/tail-latency.md) have the result.
+
+## Other statements
+
+The load had only single rows and slices of simple tables. A node that returned to other traffic therefore interpreted collections, static columns, compound keys, batches,
+`IN`, pages and unprepared statements. A tenth of the load now has these. These are the stalls of a restarted node in the 20 s after its port opened, under `varied` seed 9102, on a busy machine, one run each:
+
+| Load | `COLD_CODE` | `TASK` | `QUEUE` | Their sum, ms | Port open after, s |
+|---|---|---|---|---|---|
+| Simple tables | 10 | 28 | 17 | 85 | 26.1 |
+| With the other statements | 1 | 10 | 5 | 19 | 26.2 |
+
+On eight idle processors the port then opened after 17 to 18 s, where it had taken 13 to 16. Conditional writes and counters are still not rehearsed.
+
+Three further changes followed from [the runs on a quiet machine](../measurements/latency-by-event.md). They were not measured apart.
+
+| Finding | Change |
+|---|---|
+| A new cluster's nodes spent about 4 of their 10 s waiting for its founding, and met the deadline during the rehearsals | A share of the timeout counts from the start of the warm-up |
+| The scratch cluster wrote 260 MB with a sync for each log frame and each small file, which delayed the logs on the same disk | It runs without syncs |
+| A status request took each shard 0.2 to 2 ms, 44% of it in the interpreter | The warm-up sends 300 |
