@@ -274,6 +274,8 @@ tests:
       - {series: 'tutti_backup_timestamp_seconds{job="tutti",instance="a"}', values: '0+60x30 1800x30'}
       - {series: 'tutti_backup_timestamp_seconds{job="tutti",instance="b"}', values: '0x60'}
       - {series: 'tutti_backup_interval_seconds{job="tutti",instance="a"}', values: '240x60'}
+      - {series: 'tutti_backup_timestamp_seconds{job="unscheduled",instance="c"}', values: '0x60'}
+      - {series: 'tutti_backup_interval_seconds{job="unscheduled",instance="c"}', values: '0x60'}
     promql_expr_test:
       - expr: *firing
         eval_time: 45m

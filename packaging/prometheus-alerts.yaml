@@ -121,7 +121,7 @@ groups:
         annotations:
           summary: 'At 70% of its open files the node refuses new clients. Raise `ulimit -n`.'
       - alert: TuttiBackupOld
-        expr: 'time() - max by (job) (tutti_backup_timestamp_seconds) > 2 * max by (job) (tutti_backup_interval_seconds)'
+        expr: 'time() - max by (job) (tutti_backup_timestamp_seconds) > 2 * max by (job) (tutti_backup_interval_seconds > 0)'
         for: 10m
         labels: {severity: warning}
         annotations:

@@ -211,16 +211,16 @@ final class NodeMetrics {
         server.certificateExpiry()
                 .ifPresent(expiry -> addGauge(
                         "certificate_expiry_timestamp_seconds", "When node.pem expires", expiry.getEpochSecond()));
-        server.backup().ifPresent(backup -> {
-            addGauge(
-                    "backup_timestamp_seconds",
-                    "When the latest complete snapshot at backup.location began; 0 if this node knows of none",
-                    backup.lastStartTime().getEpochSecond());
-            addGauge(
-                    "backup_interval_seconds",
-                    "The setting backup.interval",
-                    backup.interval().toSeconds());
-        });
+        addGauge(
+                "backup_timestamp_seconds",
+                "When the latest complete snapshot at backup.location began; 0 if this node knows of none",
+                server.backup()
+                        .map(backup -> backup.lastStartTime().getEpochSecond())
+                        .orElse(0L));
+        addGauge(
+                "backup_interval_seconds",
+                "The setting backup.interval; 0 without backup.location",
+                server.backup().map(backup -> backup.interval().toSeconds()).orElse(0L));
     }
 
     private void addClusterMetrics() {
