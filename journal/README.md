@@ -86,6 +86,7 @@
 - [Statements are ordered by the client's timestamp](design/statement-order.md)
 - [A status that says whether clients are served](design/status.md)
 - [The storage engine's memory structures](design/storage-engine.md)
+- [Largest partitions and busiest clients](design/top-usage.md)
 - [Query tracing](design/tracing.md)
 - [Monitoring that tells the truth](design/truthful-monitoring.md)
 - [Checking a TTL write's clock at the replicas](design/ttl-clock-check.md)

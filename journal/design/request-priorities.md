@@ -27,7 +27,7 @@ These were judged by reasoning, and only the last was built.
 - The coordinator limits concurrency, and charges no time. A statement's cost is spread over several nodes, and a slow replica then slows the job by itself.
 - A slice that runs at its deadline pays nothing. Otherwise a large job could keep the credit negative, and stop compaction and repair.
 - The deadlines give a job a minimum rate, which is its concurrency divided by 0.6 s. A job with tens of thousands of requests in flight is therefore not contained.
-- A page ends after the listing during which it reaches 100 ms, so that other jobs get their turn.
+- A page ends after the listing during which it reaches 100 ms, its wait included. The first version left the wait out, and on three saturated CPUs every page then started at its deadline and read about 3,000 rows.
 - Without live traffic both rules are off, since a share of 2 is still less than an idle node can do. Traffic counts as live from 32 requests a second on one shard.
 - A write carries no priority to its replicas. They share one log, so delaying it there would gain nothing.
 - An aggregate or a filter may be unable to return a short page. Unless its role has the background priority, its listings stop yielding after 500 ms.

@@ -30,6 +30,9 @@ public interface RequestObserver {
             String description,
             long token);
 
+    /** Records that counter has had its first request since its usage was last taken. */
+    default void recordActiveClient(int shardIndex, ClientCounter counter) {}
+
     /** Records a request that writes with a timestamp older than the table's grace period, accepted or not. */
     default void recordBackdatedWrite(int shardIndex) {}
 }

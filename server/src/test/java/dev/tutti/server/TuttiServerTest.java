@@ -176,6 +176,9 @@ class TuttiServerTest {
             var report = admin.call(AdminEndpoint.REQUESTS);
             var status = admin.call(AdminEndpoint.STATUS);
             assertThat(status.hotPartitions().getFirst().table()).isEqualTo("k.t");
+            assertThat(status.topUsage().clients())
+                    .singleElement()
+                    .matches(load -> load.requestsPerSecond() > 0 && load.bytesPerSecond() > load.requestsPerSecond());
             assertThat(report.slowRequests().getFirst().statement()).contains("k.t");
             assertThat(report.slowRequests().getFirst().cause()).isNotEmpty();
             assertThat(admin.call(AdminEndpoint.STALLS, new Stall.Request(0)).stalls())

@@ -1,5 +1,7 @@
 package dev.tutti.storage;
 
+import java.util.List;
+
 /**
  * One engine's gauges, and its counters since it was opened. Write amplification is (flushedBytes + compactedBytes) /
  * writtenBytes; read amplification is readBlockCount / readCount.
@@ -14,6 +16,7 @@ package dev.tutti.storage;
  * @param readBlockCount data blocks read by reads
  * @param scannedBlockCount data blocks read by closed scanners
  * @param blockCacheBytes the memory of the block cache off the heap
+ * @param largestPartitions those that the files' indexes reveal
  */
 public record StorageStatistics(
         int fileCount,
@@ -39,4 +42,5 @@ public record StorageStatistics(
         long readBlockCount,
         long scannedBlockCount,
         long blockCacheBytes,
-        long blockCacheHitCount) {}
+        long blockCacheHitCount,
+        List<PartitionSize> largestPartitions) {}

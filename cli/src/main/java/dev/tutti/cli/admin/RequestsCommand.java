@@ -9,6 +9,7 @@ import dev.tutti.server.api.ClusterStatus;
 import dev.tutti.server.api.MemberStatus;
 import dev.tutti.server.api.RequestReport;
 import dev.tutti.server.api.RequestReport.SlowRequest;
+import dev.tutti.server.api.TopUsage;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.util.Comparator;
@@ -20,7 +21,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** Prints a {@link RequestReport}. */
-@Command(name = "requests", description = "Show the cluster's slow requests and hot partitions.")
+@Command(
+        name = "requests",
+        description = "Show the cluster's slow requests, hot and large partitions, and busiest clients and roles.")
 public final class RequestsCommand extends AdminCommand {
     private static final int MAX_LISTED_COUNT = 100;
 
@@ -32,6 +35,7 @@ public final class RequestsCommand extends AdminCommand {
         RequestReport report = client.call(AdminEndpoint.REQUESTS);
         ClusterStatus status = client.call(AdminEndpoint.STATUS);
         Map<String, List<SlowRequest>> requestsByOtherNode = collectOtherRequests(status);
+        TopUsage usage = Objects.requireNonNullElse(status.topUsage(), TopUsage.NONE);
         if (json) {
             output.println(AdminJson.format(Map.of(
                     "slowRequests",
@@ -39,7 +43,9 @@ public final class RequestsCommand extends AdminCommand {
                     "slowRequestsByOtherNode",
                     requestsByOtherNode,
                     "hotPartitions",
-                    status.hotPartitions())));
+                    status.hotPartitions(),
+                    "topUsage",
+                    usage)));
             return;
         }
         var requestsByNode = new TreeMap<>(requestsByOtherNode);
@@ -53,6 +59,24 @@ public final class RequestsCommand extends AdminCommand {
         slowRequests.print(output);
         output.println();
         StatusPrinter.printHotPartitions(status.hotPartitions(), output);
+        output.println();
+        var partitions = new TextTable("large partition of", "token", "on disk, at least");
+        usage.largestPartitions()
+                .forEach(partition -> partitions.addRow(
+                        partition.table(), partition.token(), Quantities.formatBytes(partition.storedBytes())));
+        partitions.print(output);
+        printLoads("client", usage.clients(), output);
+        printLoads("role", usage.roles(), output);
+    }
+
+    private static void printLoads(String title, List<TopUsage.Load> loads, PrintWriter output) {
+        var table = new TextTable(title, "requests/s", "data/s");
+        loads.forEach(load -> table.addRow(
+                load.name(),
+                Quantities.formatCount(load.requestsPerSecond()),
+                Quantities.formatBytes(load.bytesPerSecond())));
+        output.println();
+        table.print(output);
     }
 
     private static Map<String, List<SlowRequest>> collectOtherRequests(ClusterStatus status) {

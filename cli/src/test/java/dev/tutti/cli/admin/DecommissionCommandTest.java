@@ -119,6 +119,7 @@ class DecommissionCommandTest {
                 List.of(),
                 List.of(),
                 List.of(),
-                List.of());
+                List.of(),
+                null);
     }
 }

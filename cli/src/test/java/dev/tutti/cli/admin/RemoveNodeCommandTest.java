@@ -151,6 +151,7 @@ class RemoveNodeCommandTest {
                 List.of(),
                 List.of(),
                 List.of(),
-                List.of());
+                List.of(),
+                null);
     }
 }

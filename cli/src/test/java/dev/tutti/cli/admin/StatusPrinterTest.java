@@ -38,7 +38,8 @@ class StatusPrinterTest {
             List.of(),
             List.of(),
             List.of(),
-            List.of());
+            List.of(),
+            null);
 
     @Test
     void listsOnlyTheUnhealthyNodesOfLargeCluster() {
@@ -107,6 +108,7 @@ class StatusPrinterTest {
                 List.of(move),
                 Collections.nCopies(downCount, catchUp),
                 List.of(),
-                List.of());
+                List.of(),
+                null);
     }
 }

@@ -7,6 +7,7 @@ import dev.tutti.core.data.RowListWriter;
 import dev.tutti.core.data.RowMerger;
 import dev.tutti.core.memory.Reusable;
 import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.cql.ClientCounter;
 import dev.tutti.cql.CqlSettings;
 import dev.tutti.cql.RequestObserver;
 import dev.tutti.cql.RequestObserver.RequestKind;
@@ -199,6 +200,10 @@ public final class CqlShard {
         }
         admissionGate.scheduleStart();
         observer.recordRequest(index, kind, error, nowNanos - arrivalNanos, description, token);
+    }
+
+    void recordActiveClient(ClientCounter counter) {
+        observer.recordActiveClient(index, counter);
     }
 
     public void recordBackdatedWrite() {

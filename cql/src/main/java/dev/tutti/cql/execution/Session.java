@@ -6,6 +6,7 @@ import dev.tutti.cluster.metadata.Role;
 import dev.tutti.cluster.metadata.Role.Permission;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.memory.MemoryPool;
+import dev.tutti.cql.ClientCounter;
 import dev.tutti.cql.RequestObserver.RequestKind;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.ResponseWriter;
@@ -27,6 +28,7 @@ public final class Session {
     private final CqlShard shard;
     private final ResponseWriter responses;
     private final AdmissionGate.Queue admissionQueue = new AdmissionGate.Queue();
+    private final ClientCounter counter;
     private final ResultQueue smallResults;
     private final ResultQueue largeResults;
     private @Nullable String keyspaceName;
@@ -60,6 +62,7 @@ public final class Session {
     public Session(CqlShard shard, ResponseWriter responses) {
         this.shard = shard;
         this.responses = responses;
+        counter = new ClientCounter(responses.getRemoteAddress());
         smallResults = new ResultQueue(shard, responses, false);
         largeResults = new ResultQueue(shard, responses, true);
     }
@@ -171,6 +174,13 @@ public final class Session {
         return hasAccessedData;
     }
 
+    /** Counts a read or write toward the report of the busiest clients. */
+    void recordUsage(long byteCount) {
+        if (counter.recordRequest(byteCount)) {
+            shard.recordActiveClient(counter);
+        }
+    }
+
     void noteRequest(RequestKind kind) {
         hasAccessedData |= kind != RequestKind.OTHER;
     }
@@ -178,6 +188,7 @@ public final class Session {
     /** Limits the client to the permissions that the role has at each later request. */
     public void restrictToRole(Role loginRole) {
         roleName = loginRole.name();
+        counter.setRole(roleName);
         roleCreationEpoch = loginRole.creationEpoch();
         passwordHash = Credentials.of(loginRole).passwordHash();
     }

@@ -137,6 +137,10 @@ public final class StatementContext {
         return backgroundWeight > 0;
     }
 
+    public long getBackgroundWaitNanos() {
+        return backgroundWaitNanos;
+    }
+
     /** Makes this a background statement, and completes when it may run. */
     CompletableFuture<Void> acquireBackgroundTurn(int weight) {
         backgroundWeight = weight + memory.getBodyBytes() / BackgroundQueue.BYTES_PER_WEIGHT;
@@ -188,6 +192,10 @@ public final class StatementContext {
     void finish(@Nullable ErrorCode error) {
         if (trace != null) {
             trace.finish(options, error);
+        }
+        if (kind != RequestKind.OTHER) {
+            session.recordUsage(
+                    (long) memory.getBodyBytes() + session.getResponses().getFrameBytes());
         }
         session.getResponses().endFrame();
         session.addInFlightCount(-1);

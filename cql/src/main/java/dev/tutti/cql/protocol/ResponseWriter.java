@@ -58,6 +58,11 @@ public final class ResponseWriter {
         return output;
     }
 
+    /** Returns the size of the unfinished frame, before compression. */
+    public int getFrameBytes() {
+        return output.length() - frameOffset;
+    }
+
     public void endFrame() {
         codec.endResponse(output, frameOffset);
         frameOffset = NO_FRAME;

@@ -44,7 +44,7 @@ final class PageAssembler {
     /** A page that is this slow to fill, usually because of tombstones, is returned short to beat client timeouts. */
     static final long MAX_PAGE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    /** After this long, a background page starts no further range scan, so that it frees its turn and its memory. */
+    /** After this long, its wait for a turn included, a background page starts no further range scan. */
     private static final long MAX_BACKGROUND_PAGE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** A statement with a filter or expensive selectors fails after this long without a page: nothing else stops it when its client times out. */
@@ -309,7 +309,7 @@ final class PageAssembler {
                 && nextKeyIndex == keys.size()
                 && attempt.getContext().isBackground()
                 && collector.mayEndPage()
-                && getElapsedNanos() > MAX_BACKGROUND_PAGE_NANOS;
+                && attempt.getContext().getBackgroundWaitNanos() + getElapsedNanos() > MAX_BACKGROUND_PAGE_NANOS;
     }
 
     private void checkFilteringTime() {

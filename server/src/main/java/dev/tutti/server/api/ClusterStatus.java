@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param catchUps the pulls of nodes that were away, by node and keyspace, with the most remaining ranges first
  * @param hotPartitions summed over all coordinators, busiest first
  * @param warnings what needs an operator's attention, each with its remedy
+ * @param topUsage combined over the nodes; null from an earlier release
  */
 public record ClusterStatus(
         String reportingAddress,
@@ -31,7 +32,8 @@ public record ClusterStatus(
         List<Transfer> moves,
         List<Transfer> catchUps,
         List<HotPartition> hotPartitions,
-        List<String> warnings) {
+        List<String> warnings,
+        @JsonProperty(required = false) @Nullable TopUsage topUsage) {
 
     public enum Severity {
         HEALTHY,

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param uncoveredRangeCount ranges with an excluded peer in which the node may lack a write acknowledged at QUORUM
  * @param moves the bootstraps and rebuilds
  * @param catchUps the pulls of what the node missed during an absence
+ * @param topUsage null from an earlier release
  */
 public record NodeReport(
         ProcessState state,
@@ -38,7 +39,8 @@ public record NodeReport(
         List<UnavailableRanges> unavailableRanges,
         List<Transfer> moves,
         List<Transfer> catchUps,
-        List<String> warnings) {
+        List<String> warnings,
+        @JsonProperty(required = false) @Nullable TopUsage topUsage) {
 
     /** Returns whether the disk keeps the node from acknowledging writes. */
     public boolean hasUnwritableDisk() {

@@ -143,7 +143,11 @@ public final class NodeMonitor {
                                         .map(shard -> NodeSample.convertTransfers(
                                                 shard.convergence().catchUps()))
                                         .toList()),
-                                cluster),
+                                cluster,
+                                requests.describeTopUsage(
+                                        node.getCluster().getMetadata(),
+                                        shards.stream()
+                                                .flatMap(shard -> shard.storage().largestPartitions().stream()))),
                         loop);
     }
 }

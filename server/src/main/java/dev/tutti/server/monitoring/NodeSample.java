@@ -5,6 +5,7 @@ import dev.tutti.replication.ShardStatus;
 import dev.tutti.replication.convergence.ConvergenceStatus;
 import dev.tutti.replication.request.BatchStatistics;
 import dev.tutti.server.api.NodeReport;
+import dev.tutti.server.api.TopUsage;
 import dev.tutti.server.api.Transfer;
 import dev.tutti.server.backup.BackupSchedule.BackupStatus;
 import java.time.Duration;
@@ -21,7 +22,8 @@ record NodeSample(
         NodeReport.Traffic traffic,
         List<ShardStatus> shards,
         List<Transfer> catchUps,
-        MembershipStatus cluster) {
+        MembershipStatus cluster,
+        TopUsage topUsage) {
     private static final Duration CERTIFICATE_WARNING_PERIOD = Duration.ofDays(30);
     private static final long MAX_SILENT_CLOCK_LAG_MICROS = TimeUnit.SECONDS.toMicros(30);
     private static final Duration MAX_SILENT_SYNC_DURATION = Duration.ofSeconds(3);
@@ -84,7 +86,8 @@ record NodeSample(
                         .toList(),
                 listMoves(),
                 catchUps,
-                findWarnings().stream().distinct().limit(MAX_WARNING_COUNT).toList());
+                findWarnings().stream().distinct().limit(MAX_WARNING_COUNT).toList(),
+                topUsage);
     }
 
     long sumBatches(ToLongFunction<BatchStatistics> value) {

@@ -6,6 +6,8 @@ import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.data.Tokens;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.Futures;
+import dev.tutti.cql.ClientCounter;
+import dev.tutti.cql.ClientCounter.Usage;
 import dev.tutti.cql.RequestObserver;
 import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.replication.request.DataService;
@@ -13,11 +15,15 @@ import dev.tutti.server.api.HotPartition;
 import dev.tutti.server.api.NodeReport.Traffic;
 import dev.tutti.server.api.RequestReport;
 import dev.tutti.server.api.RequestReport.SlowRequest;
+import dev.tutti.server.api.TopUsage;
+import dev.tutti.server.api.TopUsage.LargePartition;
+import dev.tutti.server.api.TopUsage.Load;
 import dev.tutti.server.monitoring.PartitionSampler.Partition;
 import dev.tutti.server.monitoring.PartitionSampler.Sample;
 import dev.tutti.server.stall.StallDetector;
 import dev.tutti.server.stall.StallIndex;
 import dev.tutti.server.stall.StallLog;
+import dev.tutti.storage.PartitionSize;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
@@ -28,6 +34,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +49,9 @@ public final class RequestMonitor implements RequestObserver {
     private static final int MAX_SLOW_REQUEST_COUNT = 50;
     private static final int MAX_REPORTED_SLOW_REQUEST_COUNT = 5;
     static final int MAX_HOT_PARTITION_COUNT = 10;
+
+    /** The requests of further connections, in one period and shard, count toward no client. */
+    private static final int MAX_ACTIVE_CLIENT_COUNT = 16_384;
 
     /** A partition that was sampled less often may stand out by chance. */
     private static final int MIN_HOT_SAMPLE_COUNT = 12;
@@ -67,11 +78,16 @@ public final class RequestMonitor implements RequestObserver {
     }
 
     private record Period(
-            RequestTally tally, List<UnexplainedRequest> slowRequests, SlowRequestSampler tail, Sample sample) {}
+            RequestTally tally,
+            List<UnexplainedRequest> slowRequests,
+            SlowRequestSampler tail,
+            Sample sample,
+            List<Usage> usages) {}
 
     private static final class ShardRecorder {
         private final EventLoop loop;
         private final PartitionSampler sampler;
+        private final List<ClientCounter> activeClients = new ArrayList<>();
         private RequestTally tally = new RequestTally();
         private List<UnexplainedRequest> slowRequests = new ArrayList<>();
         private SlowRequestSampler tail = new SlowRequestSampler();
@@ -82,7 +98,13 @@ public final class RequestMonitor implements RequestObserver {
         }
 
         Period endPeriod() {
-            var period = new Period(tally, slowRequests, tail, sampler.takeSample());
+            var period = new Period(
+                    tally,
+                    slowRequests,
+                    tail,
+                    sampler.takeSample(),
+                    activeClients.stream().map(ClientCounter::takeUsage).toList());
+            activeClients.clear();
             tail = new SlowRequestSampler();
             tally = new RequestTally();
             slowRequests = new ArrayList<>();
@@ -97,6 +119,7 @@ public final class RequestMonitor implements RequestObserver {
     private final RequestTally total = new RequestTally();
     private final ArrayDeque<SlowRequest> slowRequests = new ArrayDeque<>();
     private List<Map.Entry<Partition, Double>> hotPartitionRates = List.of();
+    private TopUsage busiest = TopUsage.NONE;
     private long failuresPerSecond;
     private long requestsPerSecond;
     private long p99Micros;
@@ -160,6 +183,53 @@ public final class RequestMonitor implements RequestObserver {
     @Override
     public void recordBackdatedWrite(int shardIndex) {
         recorders[shardIndex].tally.recordBackdatedWrite();
+    }
+
+    @Override
+    public void recordActiveClient(int shardIndex, ClientCounter counter) {
+        List<ClientCounter> activeClients = recorders[shardIndex].activeClients;
+        if (activeClients.size() < MAX_ACTIVE_CLIENT_COUNT) {
+            activeClients.add(counter);
+        } else {
+            var _ = counter.takeUsage();
+        }
+    }
+
+    TopUsage describeTopUsage(ClusterMetadata metadata, Stream<PartitionSize> partitions) {
+        return TopUsage.select(
+                busiest.clients().stream(),
+                busiest.roles().stream(),
+                partitions.flatMap(partition -> findTableName(metadata, partition.tableId())
+                        .map(name -> new LargePartition(name, partition.token(), partition.storedBytes()))
+                        .stream()));
+    }
+
+    private static Optional<String> findTableName(ClusterMetadata metadata, int tableId) {
+        return Optional.ofNullable(metadata.getTable(tableId))
+                .flatMap(table -> Optional.ofNullable(metadata.getKeyspace(table.keyspaceId()))
+                        .map(keyspace -> keyspace.name() + "." + table.name()));
+    }
+
+    /** Sums by name before it divides, or many connections with one request each would be overrated. */
+    private static Stream<Load> computeLoads(List<Period> periods, Function<Usage, @Nullable String> getName) {
+        var usagesByName = new HashMap<String, List<Usage>>();
+        for (Period period : periods) {
+            for (Usage usage : period.usages()) {
+                String name = getName.apply(usage);
+                if (name != null) {
+                    usagesByName.computeIfAbsent(name, _ -> new ArrayList<>()).add(usage);
+                }
+            }
+        }
+        return usagesByName.entrySet().stream()
+                .map(entry -> new Load(
+                        entry.getKey(),
+                        computeRate(entry.getValue(), Usage::requestCount),
+                        computeRate(entry.getValue(), Usage::byteCount)));
+    }
+
+    private static long computeRate(List<Usage> usages, ToLongFunction<Usage> getCount) {
+        return Math.ceilDiv(usages.stream().mapToLong(getCount).sum(), SAMPLING_PERIOD_SECONDS);
     }
 
     RequestTally getTotal() {
@@ -235,6 +305,8 @@ public final class RequestMonitor implements RequestObserver {
         p99Micros = latest.computeDataLatencyMicros().getValueAtPercentile(99);
         hotPartitionRates =
                 findHotPartitions(periods.stream().map(Period::sample).toList());
+        busiest = TopUsage.select(
+                computeLoads(periods, Usage::address), computeLoads(periods, Usage::role), Stream.empty());
         tailThresholdNanos = Math.max(StallDetector.THRESHOLD_NANOS, p99Micros * 1_000);
         var index =
                 new StallIndex(stalls.listStalls(StallLog.convertToMicros(System.nanoTime() - MAX_STALL_AGE_NANOS)));

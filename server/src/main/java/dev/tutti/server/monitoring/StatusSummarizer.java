@@ -16,6 +16,7 @@ import dev.tutti.server.api.HotPartition;
 import dev.tutti.server.api.MemberStatus;
 import dev.tutti.server.api.NodeReport;
 import dev.tutti.server.api.ProcessState;
+import dev.tutti.server.api.TopUsage;
 import dev.tutti.server.api.Transfer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -97,7 +98,10 @@ final class StatusSummarizer {
                 moves,
                 listCatchUps(members),
                 combineHotPartitions(reports, total),
-                warnings);
+                warnings,
+                TopUsage.combine(reports.stream()
+                        .flatMap(report -> Stream.ofNullable(report.topUsage()))
+                        .toList()));
     }
 
     private static Map<Integer, NodeReport> indexReports(ClusterMetadata metadata, List<MemberStatus> members) {

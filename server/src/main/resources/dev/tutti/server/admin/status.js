@@ -214,7 +214,23 @@ function renderTransfers({ moves, catchUps }) {
     : "");
 }
 
-function renderRequests({ hotPartitions, nodes, reportingAddress }, { slowRequests }) {
+function renderTopUsage({ clients, roles, largestPartitions }) {
+  renderOptionalTable("largest-partitions", largestPartitions, [
+    ["Table", (partition) => renderName(partition.table), "text name"],
+    ["Token", (partition) => partition.token],
+    ["On disk, at least", (partition) => formatBytes(partition.storedBytes)],
+  ]);
+  for (const [id, title, loads] of [["clients", "Client", clients], ["roles", "Role", roles]]) {
+    renderOptionalTable(id, loads, [
+      [title, (load) => renderName(load.name), "text name"],
+      ["Requests/s", (load) => formatCount(load.requestsPerSecond)],
+      ["Data/s", (load) => formatBytes(load.bytesPerSecond)],
+    ]);
+  }
+}
+
+function renderRequests({ hotPartitions, topUsage, nodes, reportingAddress }, { slowRequests }) {
+  renderTopUsage(topUsage ?? { clients: [], roles: [], largestPartitions: [] });
   renderOptionalTable("hot-partitions", hotPartitions, [
     ["Table", (partition) => renderName(partition.table), "text name"],
     ["Token", (partition) => partition.token],

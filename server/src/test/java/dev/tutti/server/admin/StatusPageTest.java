@@ -99,6 +99,9 @@ class StatusPageTest {
         assertThat(browser.executeScript("return document.querySelector('#slow-requests a').href"))
                 .isEqualTo("http://10.0.0.5:" + port + "/");
         assertThat(getText("#hot-partitions")).contains(Long.toString(Long.MAX_VALUE));
+        assertThat(getText("#clients")).contains("10.9.0.1", "2,000");
+        assertThat(getText("#roles")).contains(TestReports.MARKUP_ROLE);
+        assertThat(getText("#largest-partitions")).contains(Long.toString(Long.MAX_VALUE - 1), "GiB");
 
         isDown = node -> node.rack().equals("rack3");
         waitUntil(() -> getText("#verdict").startsWith("QUORUM is served. rack3 is down (333 of 1,000 nodes)."));

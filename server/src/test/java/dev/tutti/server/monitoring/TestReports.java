@@ -13,6 +13,7 @@ import dev.tutti.server.api.ClusterStatus;
 import dev.tutti.server.api.MemberStatus;
 import dev.tutti.server.api.NodeReport;
 import dev.tutti.server.api.ProcessState;
+import dev.tutti.server.api.TopUsage;
 import dev.tutti.server.api.Transfer;
 import java.util.List;
 import java.util.UUID;
@@ -21,6 +22,13 @@ import java.util.stream.IntStream;
 
 /** Builds the metadata and the reports of a cluster that does not run. */
 public final class TestReports {
+    public static final String MARKUP_ROLE = "<img src=x onerror=alert(1)>";
+
+    private static final TopUsage TOP_USAGE = new TopUsage(
+            List.of(new TopUsage.Load("10.9.0.1", 2, 1 << 10)),
+            List.of(new TopUsage.Load(MARKUP_ROLE, 2, 1 << 10)),
+            List.of(new TopUsage.LargePartition("zolt.likes", Long.MAX_VALUE - 1, 3L << 30)));
+
     public static final int RANGE_COUNT = 1_024;
 
     private TestReports() {}
@@ -88,7 +96,8 @@ public final class TestReports {
                 unavailableRanges,
                 moves,
                 catchUps,
-                isDiskFull ? List.of("the disk is full, so writes are refused; free space or add nodes") : List.of());
+                isDiskFull ? List.of("the disk is full, so writes are refused; free space or add nodes") : List.of(),
+                TOP_USAGE);
     }
 
     public static NodeReport createReport(NodeReport.Traffic traffic) {

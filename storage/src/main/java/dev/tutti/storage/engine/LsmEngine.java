@@ -10,6 +10,7 @@ import dev.tutti.storage.DamageReport;
 import dev.tutti.storage.Export;
 import dev.tutti.storage.Ingest;
 import dev.tutti.storage.PartitionScanner;
+import dev.tutti.storage.PartitionSize;
 import dev.tutti.storage.ReadCallback;
 import dev.tutti.storage.RetentionPolicy;
 import dev.tutti.storage.ScanRequest;
@@ -498,7 +499,9 @@ public final class LsmEngine implements StorageEngine {
                 reads.getBlockCount(),
                 scans.getBlockCount(),
                 reads.getStoredBlocks().getSizeBytes(),
-                reads.getStoredBlocks().getHitCount());
+                reads.getStoredBlocks().getHitCount(),
+                PartitionSize.findLargest(
+                        catalog.getView().files().listAll().stream().flatMap(LiveFile::streamLargestPartitions)));
     }
 
     private void stopAfterFailure(IOException failure) {

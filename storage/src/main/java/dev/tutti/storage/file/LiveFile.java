@@ -1,6 +1,7 @@
 package dev.tutti.storage.file;
 
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.storage.PartitionSize;
 import dev.tutti.storage.file.FileSummary.TableSummary;
 import dev.tutti.storage.rows.KeySelection;
 import dev.tutti.storage.rows.KeySpan;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A sorted file without the parts that the manifest hides. Immutable. */
 public final class LiveFile {
@@ -110,6 +112,13 @@ public final class LiveFile {
             }
         }
         return remaining;
+    }
+
+    /** Returns the visible ones among the file's largest partitions. */
+    public Stream<PartitionSize> streamLargestPartitions() {
+        return file.getLargestPartitions().stream()
+                .filter(partition -> getRanges(partition.tableId()).get(file.getRange(partition.token()))
+                        && spans.stream().anyMatch(span -> span.contains(partition.tableId(), partition.token())));
     }
 
     /** Returns the estimated stored size of the visible part. */

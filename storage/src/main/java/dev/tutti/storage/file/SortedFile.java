@@ -10,6 +10,7 @@ import dev.tutti.core.data.Tokens;
 import dev.tutti.core.runtime.FileHandle;
 import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.core.runtime.SalvagingReader;
+import dev.tutti.storage.PartitionSize;
 import dev.tutti.storage.file.FileSummary.TableSummary;
 import dev.tutti.storage.rows.KeySelection;
 import dev.tutti.storage.rows.KeySpan;
@@ -40,6 +41,7 @@ public final class SortedFile {
     private final BitSet ranges;
     private final Compression compression;
     private final FullKeyIndex root;
+    private final LargePartitionFinder largePartitions;
     private final AtomicReferenceArray<@Nullable BlockIndex> segments;
 
     private SortedFile(FileStore store, long id, long sizeBytes, long version1Id, FileHandle handle)
@@ -64,6 +66,11 @@ public final class SortedFile {
         compression = Compression.values()[summary.compressionId()];
         root = (FullKeyIndex) readIndex(summaryOffset - trailer.rootLength(), trailer.rootLength(), this::loadRootKey);
         segments = new AtomicReferenceArray<>(root.getEntryCount());
+        largePartitions = new LargePartitionFinder(root);
+    }
+
+    List<PartitionSize> getLargestPartitions() {
+        return largePartitions.getLargest();
     }
 
     /**
@@ -266,6 +273,10 @@ public final class SortedFile {
                 } catch (IOException | MalformedDataException _) {
                     // The read or scan that needs the index reports the damage.
                 }
+            }
+            BlockIndex index = segments.get(segment);
+            if (index != null) {
+                largePartitions.addSegment(segment, index);
             }
         }
         return segment;
