@@ -218,3 +218,15 @@ partition and gives each result to the same checker. Even so, undoing the fix of
 and took 2,740 once writes were reordered while reads were slow.
 
 `simulator/remove_safeguards.py` prints the current figures.
+
+## A limit that some layouts could not meet
+
+With the workload of logged batches, about one seed in 1,000 missed the three minutes for a step of recovery. All of those that were examined had pages of 32 bytes, disks of up to 20 ms
+and thousands of rows. A pull then moves 60 rows a second, and a ring change needs several pulls of each range in turn. Seed 78 of `OLD_DISKS` needed 332 s, and seed 72010251 needed 1,649 s. Both then passed every check.
+
+| Option | Verdict |
+|---|---|
+| A longer fixed limit | It would hide a stall of minutes in every layout |
+| Fewer rows, or no such layout | Pages of one row found the bugs of split partitions |
+| Read the next page ahead | At most twice as fast, for twice the memory of a session |
+| Go on only while pages are transferred, for at most one disk access per page of a node's data | Chosen. A stall still fails at three minutes, and an endless repetition at the bound |

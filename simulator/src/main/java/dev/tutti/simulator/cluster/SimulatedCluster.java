@@ -50,7 +50,6 @@ public final class SimulatedCluster {
             new ColumnDefinition("row", ColumnKind.CLUSTERING, "tinyint", false));
 
     private static final Logger LOGGER = LoggerFactory.getLogger(SimulatedCluster.class);
-    private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(3);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final int SEED_COUNT = 3;
 
@@ -202,11 +201,11 @@ public final class SimulatedCluster {
         this.failureHandler = failureHandler;
     }
 
-    /** Runs the simulation until findObstacle returns none, and fails with the last one after three minutes. */
+    /** Runs the simulation until findObstacle returns none, and fails with the last one at the {@link ProgressDeadline}. */
     public void waitUntilNone(Supplier<Optional<String>> findObstacle) {
-        long deadlineNanos = simulation.getNowNanos() + PROGRESS_TIMEOUT.toNanos();
+        var deadline = new ProgressDeadline(this);
         for (Optional<String> obstacle = findObstacle.get(); obstacle.isPresent(); obstacle = findObstacle.get()) {
-            if (simulation.getNowNanos() > deadlineNanos) {
+            if (deadline.hasPassed()) {
                 throw new AssertionError("no progress: " + obstacle.get());
             }
             simulation.runFor(POLL_INTERVAL);
