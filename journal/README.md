@@ -127,6 +127,7 @@
 - [The independent fault check](reviews/independent-check.md)
 - [What the tests on real processes found](reviews/integration-tests.md)
 - [Test of lightweight transactions and forwarding](reviews/lightweight-transactions-test.md)
+- [Test of full disks, large frames, range tombstones and rolling restarts](reviews/limits-test.md)
 - [Object mappers against Tutti and Cassandra](reviews/object-mappers.md)
 - [Testing the order of statements](reviews/ordering-test.md)
 - [Test of the admission gate, lossy links and the TLS accept loop](reviews/overload-test.md)
@@ -276,6 +277,7 @@
 - [Each reset connection logged a warning](bugs/limits/reset-connection-log-flood.md)
 - [`COPY FROM` and scans behind deleted partitions were slow](bugs/limits/slow-import-and-scan.md)
 - [Large values stopped a node with a small heap](bugs/limits/small-heap-hostile-load.md)
+- [A paused rack blocked the messages between the other replicas](bugs/limits/stalled-peer-frames.md)
 - [A client that stopped within a request made other clients' writes fail](bugs/limits/stalled-upload.md)
 - [Cached plans took many times the limit of the statement caches](bugs/limits/statement-cache-weight.md)
 - [A bound set of 12 MB exhausted a heap of 1 GiB](bugs/limits/tuple-key-expansion.md)

@@ -15,4 +15,6 @@
 | End files within a partition, or punch holes into the input | Both change the layout of the data files |
 | Keep spare files of that size too | They only help if another program fills the disk, and would write gigabytes of zeros |
 
+**Still open.** Another program can take that space at once. `StorageKnownIssuesTest.freesSpaceWithinLargePartitionAfterOtherProgramFillsDisk` is an expected failure.
+
 **Test.** `FullDiskRecoveryTest.freesSpaceOfDeletesWithinLargePartitionOnFullDisk`.

@@ -18,4 +18,6 @@ While it is incomplete, a file that came from it is replaced only through it.
 **Large files.** A file above 1 MiB, such as the metadata of about 150 tables with 50 columns each, still needed free space. The standby files now grow with the largest file that is replaced,
 to the next power of two from twice its size. So the metadata can double while the disk is full. Sizing the pool for the largest schema that is allowed would cost every node that space.
 
+**Still open.** A file that more than doubles beyond 1 MiB on a full disk. `StandbyFilesKnownIssuesTest.replacesFileThatOutgrowsStandbyFiles` is an expected failure.
+
 **Tests.** `StandbyFilesTest.replacesGrowingFilesWithoutChangingTheSizeOfAny` and `replacesFileThatOutgrowsInitialStandbyFiles`.

@@ -35,7 +35,7 @@ files to the open scans, which release the memtable and continue there at their 
 It now reserves its largest range of 4 MiB or more. Ordinary ranges hold some hundred KiB, so only the transfers of a hot one take turns.
 
 **Messages between nodes** were limited per connection only. A frame above 1 MiB now reserves from `PEER_INPUT` before its buffer is allocated, and its socket is not read until then.
-The pool comes on top of the others, since this memory was in use before. A holder whose peer sends nothing for the failure timeout is closed, and a waiter sends heartbeats.
+The pool comes on top of the others, since this memory was in use before. A holder whose peer sends nothing for the failure timeout is closed, and a waiter sends heartbeats. A stalled holder [gives way to waiters](stalled-peer-frames.md).
 Reserving in `REQUEST` was rejected, because a stalled peer would block the clients' large writes. A forced reservation would bound nothing.
 
 `bench hostile --cases '(huge|large)_writes' --duration 15s` passed twice with each build, alternately, on three nodes of 512 MiB that shared three processors with the client.

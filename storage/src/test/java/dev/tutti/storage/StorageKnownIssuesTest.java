@@ -7,6 +7,7 @@ import static dev.tutti.storage.TestMutations.createInsert;
 import static dev.tutti.storage.TestMutations.createKey;
 import static dev.tutti.storage.TestMutations.createMutation;
 import static dev.tutti.storage.TestMutations.createRowKey;
+import static dev.tutti.storage.TestMutations.createSlice;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.core.bytes.ByteWriter;
@@ -16,6 +17,7 @@ import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RowKeys;
 import dev.tutti.testkit.junit.ExpectedFailure;
 import java.time.Duration;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -28,6 +30,8 @@ class StorageKnownIssuesTest {
     private static final StorageSettings LARGE_SETTINGS = new StorageSettings(
             RANGE_COUNT, 16 << 20, 4096, 64 << 10, 4096, 4 << 20, 64 << 20, 8 << 20, 0, 0, 1_000_000_000);
 
+    private final SplittableRandom random = new SplittableRandom(1);
+
     @Test
     @ExpectedFailure("size of the refused result")
     void readsRowThatWritesHaveGrown() {
@@ -38,6 +42,24 @@ class StorageKnownIssuesTest {
                         .oversizeBytes())
                 .as("size of the refused result")
                 .isZero();
+    }
+
+    @Test
+    @ExpectedFailure("the disk is full")
+    void freesSpaceWithinLargePartitionAfterOtherProgramFillsDisk() {
+        var fixture = new EngineFixture(1, SMALL_SETTINGS);
+        fixture.writeFile(IntStream.range(0, 3_000)
+                .mapToObj(row -> createInsert(KEY, row, 10, createValue()))
+                .toList());
+        fixture.await(fixture.engine.compact());
+        fixture.simulation.runFor(Duration.ofSeconds(30));
+        fillDisk(fixture, 0);
+        fillDisk(fixture, 1 << 20);
+
+        fixture.write(createDelete(KEY, RowKeys.createRangeTombstoneKey(createSlice(0, 1_500)), 20));
+        fixture.simulation.runFor(Duration.ofMinutes(1));
+
+        assertThat(fixture.engine.isDiskFull()).as("the disk is full").isFalse();
     }
 
     @Test
@@ -69,5 +91,11 @@ class StorageKnownIssuesTest {
     private static void fillDisk(EngineFixture fixture, long freeBytes) {
         fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes() + freeBytes);
         fixture.simulation.runFor(Duration.ofSeconds(10));
+    }
+
+    private byte[] createValue() {
+        var value = new byte[1_000];
+        random.nextBytes(value);
+        return value;
     }
 }

@@ -93,7 +93,7 @@ final class Connection extends SocketHandler {
         if (input.isWaitingForMemory()) {
             idleTickCount = 0;
             sendHeartbeat();
-        } else if ((awaitsInput || isEnding || input.holdsMemory())
+        } else if ((awaitsInput || isEnding || input.hasIncompleteFrame())
                 && ++unresponsiveTickCount > LoopTransport.TICKS_PER_FAILURE_TIMEOUT) {
             Sockets.abort(channel);
         } else if (isEnding) {

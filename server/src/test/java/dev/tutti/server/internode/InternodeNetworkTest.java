@@ -355,6 +355,30 @@ class InternodeNetworkTest {
     }
 
     @Test
+    void passesMemoryOfStalledFrameToWaitingConnection() throws IOException {
+        failureTimeoutNanos = SECONDS.toNanos(600);
+        TestNode first = startNode(FIRST_ADDRESS);
+        try (Socket socket = connectAsSecond(first)) {
+            var stalledPayload = new byte[8 << 20];
+            new Random(1).nextBytes(stalledPayload);
+            var frames = new FrameWriter();
+            frames.addMessage(MessageType.READ_RESPONSE, new ByteWriter().writeSizedBytes(stalledPayload));
+            byte[] frame = frames.seal().toByteArray();
+            socket.getOutputStream().write(frame, 0, 1_000);
+            waitUntil(() -> first.getReservedPeerInputBytes() > 0);
+            var _ = first.occupyPeerInputMemory();
+            TestNode second = startNode(SECOND_ADDRESS);
+
+            assertThat(second.send(0, FIRST, new byte[2 << 20])).isTrue();
+            waitUntil(() -> !second.responses.isEmpty());
+
+            socket.getOutputStream().write(frame, 1_000, frame.length - 1_000);
+            waitUntil(() -> !first.responses.isEmpty());
+            assertThat(first.responses.remove().payload()).isEqualTo(stalledPayload);
+        }
+    }
+
+    @Test
     void releasesMemoryOfLargeFrameWhoseSenderStalls() throws IOException {
         failureTimeoutNanos = SECONDS.toNanos(2);
         TestNode first = startNode(FIRST_ADDRESS);

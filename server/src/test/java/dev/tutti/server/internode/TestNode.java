@@ -63,12 +63,12 @@ final class TestNode implements AutoCloseable {
         return reservedBytes;
     }
 
-    /** Holds all memory for large frames until the result is run. */
+    /** Holds all free memory for large frames until the result is run. */
     Runnable occupyPeerInputMemory() {
         NettyEventLoop loop = getLoop(0);
         Reservation reservation = loop.getMemory().createReservation(MemoryPool.PEER_INPUT);
         long capacityBytes = loop.getMemory().getSharedCapacityBytes(MemoryPool.PEER_INPUT);
-        CompletableFuture.runAsync(() -> reservation.forceResize(capacityBytes), loop)
+        CompletableFuture.runAsync(() -> reservation.forceResize(capacityBytes - getReservedPeerInputBytes()), loop)
                 .join();
         return () -> loop.execute(reservation::release);
     }

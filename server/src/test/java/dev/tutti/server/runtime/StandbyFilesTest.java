@@ -84,7 +84,7 @@ class StandbyFilesTest {
         assertThat(standbyFiles.isOccupiedBy(target)).isTrue();
     }
 
-    private static byte[] encodeValue(byte[] value) {
+    static byte[] encodeValue(byte[] value) {
         return FORMAT.encode(Cbor.encode(value));
     }
 
