@@ -24,6 +24,7 @@ Each scenario ran once.
 |---|---|
 | `replacesFileThatOutgrowsStandbyFiles` | Its replacement stores the large file first, so it is less strict. The original still fails. It is restored as a known issue |
 | `freesSpaceOfDeletesWithinLargePartitionOnFullDisk` | It now fills the disk gradually, so it is less strict. The original still fails. It is restored as the known issue `freesSpaceWithinLargePartitionAfterOtherProgramFillsDisk` |
+| `LargeReadTest.learnsFromRefusalThatRangeTombstonesAreRepaired` | It expected one complete result, but the replicas now return a part with a boundary instead of a refusal. Its successor resumes there, and requires the row and no further boundary. Replicas of 052ba24f still refuse, so the coordinator's retry stays |
 | `reservesMemtableThatScanRetains`, `reservesLargeMessageFromPeer`, `readsKeyUnderManyUnrepairedRangeTombstones` | Their successors are as strict |
 
 ## Open leads

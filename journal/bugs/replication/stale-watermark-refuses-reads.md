@@ -11,4 +11,4 @@ Commit b18cc03 sends 0 there and ignores the field.
 
 **Cost.** A read that stays too large may take two attempts to fail.
 
-**Test.** `LargeReadTest.learnsFromRefusalThatRangeTombstonesAreRepaired` and `turnsToAnotherReplicaIfEachRefusalHasLaterWatermark`.
+**Test.** `LargeReadTest.learnsFromPartialResultThatRangeTombstonesAreRepaired` and `turnsToAnotherReplicaIfEachRefusalHasLaterWatermark`.

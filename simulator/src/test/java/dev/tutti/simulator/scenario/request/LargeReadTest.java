@@ -1,5 +1,6 @@
 package dev.tutti.simulator.scenario.request;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.core.bytes.ByteWriter;
@@ -56,7 +57,7 @@ class LargeReadTest {
     }
 
     @Test
-    void learnsFromRefusalThatRangeTombstonesAreRepaired() {
+    void learnsFromPartialResultThatRangeTombstonesAreRepaired() {
         long timestamp = scenario.getTimestamp() + TimeUnit.SECONDS.toMicros(16);
         scenario.writeToAll(
                 key, Atom.ofValue(new Cell(1, Cell.FIRST_COLUMN, Cell.NO_PATH), timestamp + 1, Atoms.NO_EXPIRY, 7));
@@ -80,11 +81,13 @@ class LargeReadTest {
             scenario.simulation.runFor(Duration.ofSeconds(5));
         }
 
-        assertThat(readPartition())
-                .isInstanceOfSatisfying(
-                        ReadResult.class,
-                        result -> assertThat(RowCodec.decodeLiveAtoms(result.rows(), 0))
-                                .hasSize(1));
+        var first = (ReadResult) readPartition();
+        assertThat(RowCodec.decodeLiveAtoms(first.rows(), 0)).isEmpty();
+
+        // With the coordinator's old watermark, the remaining tombstones would take several further reads.
+        var second = (ReadResult) readPartition(command.resumeAt(requireNonNull(first.boundary()), 10));
+        assertThat(second.boundary()).isNull();
+        assertThat(RowCodec.decodeLiveAtoms(second.rows(), 0)).hasSize(1);
     }
 
     @Test
@@ -135,7 +138,11 @@ class LargeReadTest {
     }
 
     private Object readPartition() {
+        return readPartition(command);
+    }
+
+    private Object readPartition(ReadCommand read) {
         return scenario.<ReadResult>callDataService(
-                coordinator, (service, callback) -> service.read(command, ConsistencyLevel.QUORUM, callback));
+                coordinator, (service, callback) -> service.read(read, ConsistencyLevel.QUORUM, callback));
     }
 }
