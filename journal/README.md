@@ -243,6 +243,7 @@
 
 ## bugs/drivers
 
+- [A batch appeared after the Python driver had reported `Unavailable`](bugs/drivers/batch-log-retry.md)
 - [COPY swapped columns with cqlsh if a table had a static column](bugs/drivers/cqlsh-static-column-order.md)
 - [Node.js and Java 3 never reconnected to a drained node](bugs/drivers/drained-node-never-reconnected.md)
 - ["Let the driver retry" undid deletes](bugs/drivers/driver-retry-advice.md)
@@ -321,6 +322,7 @@
 
 ## bugs/replication
 
+- [A backdated batch stayed partial after a short outage](bugs/replication/backdated-batch-abandoned.md)
 - [Recent differences starved a range's backlog](bugs/replication/backlog-starved-by-recent-pulls.md)
 - [Damage after a cancelled move left half of a write](bugs/replication/cancelled-source-tears-write.md)
 - [A catch-up over many deleted rows never ended](bugs/replication/catch-up-over-deleted-rows.md)
@@ -370,6 +372,7 @@
 
 ## bugs/snapshots
 
+- [Three faults in a snapshot's export of logged batches](bugs/snapshots/batch-export.md)
 - [Rows of a restore arrived after a TRUNCATE](bugs/snapshots/restore-after-truncate.md)
 - [Four ordinary cases blocked a snapshot or a restore for good](bugs/snapshots/restore-cannot-be-repeated.md)
 - [A restore continued the interrupted restore of another keyspace](bugs/snapshots/restore-continues-other-table.md)

@@ -26,7 +26,7 @@ Replays obey the refusal of backdated writes, so a batch has a deadline. A repla
 If the second kind starts just before the deadline, an ordinary failure makes it partial. So an entry must be marked as started within half the grace period.
 
 A first draft let the coordinator start at any age below that half, unmarked. A batch with `USING TIMESTAMP` just inside it was then abandoned by the replay 2 s later.
-The coordinator now marks such a batch itself. Only batches older than a quarter of the period pay that write.
+The coordinator now marks such a batch itself. Only batches older than a request timeout pay that write. [A quarter of the period was too much](../bugs/replication/backdated-batch-abandoned.md).
 
 An abandoned entry stays for a day, as expiring cells. A counter in memory would lose the report at the next restart.
 

@@ -67,6 +67,7 @@ final class InMemoryDataService implements DataService {
     private final ReadResultBuilder builder = new ReadResultBuilder();
     private final List<Mutation> mutations = new ArrayList<>();
     private Function<PartitionKey, Optional<RequestFailure>> failures = _ -> Optional.empty();
+    private @Nullable RequestFailure batchLogFailure;
     private Runnable readListener = () -> {};
     private long fixedDelayNanos;
     private int rangeScanCount;
@@ -181,6 +182,10 @@ final class InMemoryDataService implements DataService {
         callback.onSuccess(true);
     }
 
+    void failBatchLog(RequestFailure failure) {
+        batchLogFailure = failure;
+    }
+
     @Override
     public void writeBatch(
             LoggedBatch batch,
@@ -188,6 +193,10 @@ final class InMemoryDataService implements DataService {
             ClockDependency clockDependency,
             ConsistencyLevel consistency,
             RequestCallback<WriteAcknowledgement> callback) {
+        if (batchLogFailure != null) {
+            callback.onFailure(batchLogFailure);
+            return;
+        }
         batch.logListener().run();
         new RequestGroup<Mutation, WriteAcknowledgement>(
                         RequestSettings.DEFAULT,

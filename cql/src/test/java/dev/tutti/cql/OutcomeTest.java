@@ -106,6 +106,16 @@ class OutcomeTest {
     }
 
     @Test
+    void namesNoWriteTypeThatDriversRetryIfTheBatchLogTimesOut() {
+        node.data.failBatchLog(new RequestFailure.TimedOut(2, 1, "no answer"));
+
+        assertThat(client.call(
+                        new Query("BEGIN BATCH DELETE FROM t WHERE k = 1; DELETE FROM t WHERE k = 2 APPLY BATCH")))
+                .isInstanceOfSatisfying(
+                        WriteTimeout.class, error -> assertThat(error.writeType).isEqualTo("UNLOGGED_BATCH"));
+    }
+
+    @Test
     void sendsOneMutationPerPartitionWithOneTimestamp() {
         long timestamp = node.data.generateTimestamp() - 77;
         Prepared insert = client.prepare("INSERT INTO t (k, c, v) VALUES (1, ?, 0)");

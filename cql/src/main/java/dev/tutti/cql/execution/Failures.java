@@ -12,7 +12,6 @@ public final class Failures {
     public enum WriteType {
         SIMPLE,
         BATCH,
-        BATCH_LOG,
         UNLOGGED_BATCH,
         CAS,
         COUNTER

@@ -307,12 +307,8 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
         if (mutations.size() <= 1) {
             return Failures.WriteType.SIMPLE;
         }
-        if (isLogged) {
-            return Failures.WriteType.BATCH;
-        }
-        // Drivers repeat a statement after BATCH_LOG even if it is not idempotent, and the entry may yet be replayed.
-        return isLoggedBatch && listPaths == null && listEdits == null && !attempt.hasTimeFunction()
-                ? Failures.WriteType.BATCH_LOG
-                : Failures.WriteType.UNLOGGED_BATCH;
+        // Never BATCH_LOG: drivers would retry, and report only the retry's refusal while the entry may yet be
+        // replayed.
+        return isLogged ? Failures.WriteType.BATCH : Failures.WriteType.UNLOGGED_BATCH;
     }
 }

@@ -15,7 +15,9 @@ public enum ConsistencyLevel {
     TWO,
     THREE,
     QUORUM,
-    ALL;
+    ALL,
+    /** For internal reads: the fewest replicas among which one has each QUORUM write, such as one of two. */
+    INTERSECTION;
 
     public QuorumPolicy createPolicy(ReplicaSet replicas, int factor) {
         return QuorumPolicy.forRequests(replicas, factor, this::getRequiredCount);
@@ -42,6 +44,12 @@ public enum ConsistencyLevel {
         };
     }
 
+    /** Returns the weakest level whose reads show each write at {@link #findMajority}. */
+    public static ConsistencyLevel findIntersection(ClusterMetadata metadata, PartitionKey key) {
+        ConsistencyLevel majority = findMajority(metadata, key);
+        return majority == QUORUM ? INTERSECTION : majority;
+    }
+
     /** Returns the stronger of this level and {@link #findMajority}. */
     public ConsistencyLevel raiseToMajority(ClusterMetadata metadata, PartitionKey key) {
         KeyspaceMetadata keyspace = findKeyspace(metadata, key);
@@ -65,6 +73,7 @@ public enum ConsistencyLevel {
             case THREE -> 3;
             case QUORUM -> QuorumPolicy.getMajorityCount(replicaCount);
             case ALL -> replicaCount;
+            case INTERSECTION -> QuorumPolicy.getIntersectionCount(replicaCount);
         };
     }
 }

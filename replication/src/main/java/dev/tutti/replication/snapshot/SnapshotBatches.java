@@ -12,11 +12,14 @@ import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.replication.request.batch.BatchCoordinator;
 import dev.tutti.replication.request.batch.BatchExporter;
+import dev.tutti.replication.snapshot.SnapshotProtocol.Table;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,11 +41,15 @@ public final class SnapshotBatches {
     /** @param epoch differs from that of the previous request if batches were not retained all the time since */
     public record Retention(long epoch) {}
 
-    /** @param position null at first; then the {@link ExportedPage#nextPosition} of the previous request */
-    public record ExportRequest(String snapshotId, String keyspace, byte @Nullable [] position) {}
+    /**
+     * @param keyspace the one whose batch log is read
+     * @param tables all those of the snapshot
+     * @param position null at first; then the {@link ExportedPage#nextPosition} of the previous request
+     */
+    public record ExportRequest(String snapshotId, String keyspace, List<Table> tables, byte @Nullable [] position) {}
 
     /**
-     * @param mutations serialized, of any tables and keyspaces
+     * @param mutations serialized, of any tables of the snapshot
      * @param nextPosition null if no page remains
      */
     public record ExportedPage(byte[] mutations, List<Integer> tableIds, byte @Nullable [] nextPosition) {}
@@ -96,12 +103,25 @@ public final class SnapshotBatches {
                                     position == null ? null : PartitionKey.readFrom(new ByteReader(position)))
                             .readPage();
                 })
-                .thenApply(SnapshotBatches::encodePage);
+                .thenApply(page -> encodePage(page, request.tables()))
+                .thenCompose(page -> page.tableIds().isEmpty()
+                        ? CompletableFuture.completedFuture(page)
+                        : requireTables(request.tables()).thenApply(_ -> page));
     }
 
-    private static ExportedPage encodePage(BatchExporter.Page page) {
+    /** A restore could write only a part of a batch that followed a TRUNCATE or a DROP. */
+    private CompletableFuture<Void> requireTables(List<Table> tables) {
+        return LatestMetadata.fetchLatest(cluster)
+                .thenAccept(metadata -> tables.forEach(table -> SnapshotPlanner.requireTable(metadata, table)));
+    }
+
+    private static ExportedPage encodePage(BatchExporter.Page page, List<Table> tables) {
+        Set<Integer> tableIds = tables.stream().map(Table::id).collect(Collectors.toSet());
+        List<Mutation> selected = page.mutations().stream()
+                .filter(mutation -> tableIds.contains(mutation.key().tableId()))
+                .toList();
         var output = new ByteWriter();
-        page.mutations().forEach(mutation -> mutation.writeTo(output));
+        selected.forEach(mutation -> mutation.writeTo(output));
         byte[] mutations = output.takeBytes();
         PartitionKey lastKey = page.lastKey();
         if (lastKey != null) {
@@ -109,7 +129,7 @@ public final class SnapshotBatches {
         }
         return new ExportedPage(
                 mutations,
-                page.mutations().stream()
+                selected.stream()
                         .map(mutation -> mutation.key().tableId())
                         .distinct()
                         .toList(),

@@ -154,7 +154,11 @@ public final class SnapshotRun {
         for (Keyspace keyspace : manifest.source().catalog().keyspaces()) {
             byte[] position = null;
             do {
-                var request = new ExportRequest(manifest.id(), keyspace.name(), position);
+                var request = new ExportRequest(
+                        manifest.id(),
+                        keyspace.name(),
+                        manifest.source().catalog().tables(),
+                        position);
                 ExportedPage page = callWithRetries(_ -> callAnyNode(AdminEndpoint.EXPORT_BATCHES, request));
                 if (!page.tableIds().isEmpty()) {
                     String name = target.saveBatchPage("batches-" + UUID.randomUUID(), page.mutations());

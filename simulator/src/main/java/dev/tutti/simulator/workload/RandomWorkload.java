@@ -10,6 +10,7 @@ import dev.tutti.simulator.model.Cell;
 import dev.tutti.simulator.model.RowCodec;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -140,7 +141,8 @@ public final class RandomWorkload {
     }
 
     private CompletableFuture<?> sendRequest(Client client, PartitionKey key, double keyWriteProbability) {
-        ConsistencyLevel[] levels = ConsistencyLevel.values();
+        ConsistencyLevel[] levels =
+                EnumSet.range(ConsistencyLevel.ONE, ConsistencyLevel.ALL).toArray(ConsistencyLevel[]::new);
         ConsistencyLevel consistency = random.nextDouble() < quorumProbability
                 ? ConsistencyLevel.QUORUM
                 : levels[random.nextInt(levels.length)];

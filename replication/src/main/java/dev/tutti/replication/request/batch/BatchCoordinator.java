@@ -107,7 +107,7 @@ public final class BatchCoordinator {
                 .start();
     }
 
-    void readAtMajority(ReadCommand command, RequestCallback<ReadResult> callback) {
+    private void readAtMajority(ReadCommand command, RequestCallback<ReadResult> callback) {
         data.read(command, ConsistencyLevel.findMajority(getMetadata(), command.key()), callback);
     }
 

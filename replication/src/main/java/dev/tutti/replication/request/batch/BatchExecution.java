@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,11 +36,7 @@ final class BatchExecution {
     private static final long ABANDONED_RETENTION_SECONDS = TimeUnit.DAYS.toSeconds(1);
     private static final int MAX_LOGGED_KEY_COUNT = 20;
 
-    /** A batch does not start once less than this share of a grace period remains for its timestamps. */
-    private static final double MIN_START_GRACE_SHARE = 0.5;
-
-    /** With less than this share, the coordinator itself marks the batch as started, since a replay might come too late. */
-    private static final double MIN_UNMARKED_GRACE_SHARE = 0.75;
+    private record AgedMutation(String tableName, long timestamp) {}
 
     private final BatchCoordinator coordinator;
     private final BatchEntry entry;
@@ -69,7 +66,7 @@ final class BatchExecution {
 
     void startAsCoordinator(RequestTime time, ClockDependency clockDependency, Runnable logListener) {
         RequestFailure refusal = checkAvailability();
-        refusal = refusal != null ? refusal : checkAge(MIN_START_GRACE_SHARE);
+        refusal = refusal != null ? refusal : checkStartAge();
         if (refusal != null) {
             callback.onFailure(refusal);
             return;
@@ -82,14 +79,19 @@ final class BatchExecution {
                 this::fail);
     }
 
+    /** The age of an unmarked batch shortens the outage that it survives, so one older than a timeout is marked first. */
     private void handleLogged(Runnable logListener) {
         isLogged = true;
         coordinator.loggedCount++;
-        logListener.run();
-        if (checkAge(MIN_UNMARKED_GRACE_SHARE) == null) {
+        Runnable writer = () -> {
+            logListener.run();
             writeMutations();
+        };
+        long timeoutMicros = TimeUnit.NANOSECONDS.toMicros(coordinator.context.timeoutNanos);
+        if (findAgedMutation(_ -> timeoutMicros) == null) {
+            writer.run();
         } else {
-            markStarted(BatchState.LOGGED);
+            markStarted(BatchState.LOGGED, writer);
         }
     }
 
@@ -99,17 +101,17 @@ final class BatchExecution {
         entryTimestamp = header.timestamp();
         RequestFailure refusal = checkAvailability();
         if (refusal == null) {
-            markStarted(header.state());
+            markStarted(header.state(), this::writeMutations);
         } else {
             fail(refusal);
         }
     }
 
     /** An entry that reached only a minority can appear much later, when some of its tables would refuse their mutations. */
-    private void markStarted(BatchState state) {
-        RequestFailure refusal = state == BatchState.STARTED ? null : checkAge(MIN_START_GRACE_SHARE);
+    private void markStarted(BatchState state, Runnable writer) {
+        RequestFailure refusal = state == BatchState.STARTED ? null : checkStartAge();
         if (refusal == null) {
-            rewriteEntry(encodeRows(BatchState.STARTED, Atoms.NO_EXPIRY), this::writeMutations, this::fail);
+            rewriteEntry(encodeRows(BatchState.STARTED, Atoms.NO_EXPIRY), writer, this::fail);
         } else {
             abandon(refusal);
         }
@@ -137,23 +139,34 @@ final class BatchExecution {
         return null;
     }
 
-    /** Returns a refusal if a table will refuse its mutation as backdated once graceShare of its grace period has passed. */
-    private @Nullable RequestFailure checkAge(double graceShare) {
+    /** A batch does not start once a timestamp is half its table's grace period old. */
+    private @Nullable RequestFailure checkStartAge() {
+        AgedMutation aged = findAgedMutation(graceMicros -> graceMicros / 2);
+        return aged == null
+                ? null
+                : new RequestFailure.Invalid("timestamp " + aged.timestamp()
+                        + " is older than half the grace period of table "
+                        + aged.tableName()
+                        + ", so a logged batch might not be finished in time. Use an UNLOGGED batch");
+    }
+
+    /**
+     * Returns a mutation that has used up some part of its table's grace period.
+     *
+     * @param getMaxAgeMicros maps the grace period to that part
+     */
+    private @Nullable AgedMutation findAgedMutation(LongUnaryOperator getMaxAgeMicros) {
         ClusterMetadata metadata = coordinator.getMetadata();
         long nowMicros = getClusterMicros();
         for (int index = 0; index < minTimestamps.length; index++) {
             TableMetadata table =
                     metadata.getTable(entry.mutations().get(index).key().tableId());
-            if (table != null
-                    && table.gracePolicy()
-                            .isBackdated(
-                                    minTimestamps[index],
-                                    nowMicros
-                                            + (long) (graceShare
-                                                    * table.gracePolicy().graceMicros()))) {
-                return new RequestFailure.Invalid("timestamp " + minTimestamps[index]
-                        + " is older than half the grace period of table " + table.name()
-                        + ", so a logged batch might not be finished in time. Use an UNLOGGED batch");
+            if (table != null) {
+                long graceMicros = table.gracePolicy().graceMicros();
+                long remainingMicros = Math.max(0, graceMicros - getMaxAgeMicros.applyAsLong(graceMicros));
+                if (table.gracePolicy().isBackdated(minTimestamps[index], nowMicros + remainingMicros)) {
+                    return new AgedMutation(table.name(), minTimestamps[index]);
+                }
             }
         }
         return null;

@@ -23,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one page of the mutations in a keyspace's batch log, from a majority. Confined to the shard's event loop. */
+/** Reads one page of the mutations in a keyspace's batch log, from as few replicas as a capture needs. Confined to the shard's event loop. */
 public final class BatchExporter {
     private static final int TARGET_PAGE_BYTES = 1 << 20;
     private static final int ENTRIES_PER_SCAN = 256;
@@ -84,10 +84,9 @@ public final class BatchExporter {
             return readEntry(listed);
         }
         RangeScanCommand scan = Objects.requireNonNull(nextScan);
-        ConsistencyLevel majority = ConsistencyLevel.findMajority(
-                coordinator.getMetadata(), new PartitionKey(logTableId, scan.firstToken(), Bytes.EMPTY));
+        ConsistencyLevel consistency = findConsistency(new PartitionKey(logTableId, scan.firstToken(), Bytes.EMPTY));
         return RequestFuture.<PartitionPage>startRequest(
-                        callback -> coordinator.data.listPartitions(scan, majority, callback))
+                        callback -> coordinator.data.listPartitions(scan, consistency, callback))
                 .thenAccept(page -> {
                     listedEntries.addAll(page.partitions());
                     nextScan = page.next();
@@ -96,7 +95,7 @@ public final class BatchExporter {
 
     private CompletableFuture<Void> readEntry(ListedPartition listed) {
         lastKey = listed.key();
-        var reader = new BatchReader(coordinator, listed.key());
+        var reader = new BatchReader(coordinator, listed.key(), findConsistency(listed.key()));
         ReadResult result = listed.result();
         CompletableFuture<Optional<BatchRows.Header>> found = result == null
                 ? reader.readHeader()
@@ -110,6 +109,10 @@ public final class BatchExporter {
                             mutations.add(mutation);
                             byteCount += mutation.key().bytes().length + mutation.rows().length;
                         }));
+    }
+
+    private ConsistencyLevel findConsistency(PartitionKey logKey) {
+        return ConsistencyLevel.findIntersection(coordinator.getMetadata(), logKey);
     }
 
     private boolean isExported(BatchRows.Header header) {

@@ -6,19 +6,22 @@ import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.runtime.Futures;
+import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.RequestFuture;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** Reads one {@link BatchEntry} from a majority. Its futures fail with {@link RequestException}. Confined to the shard's loop. */
+/** Reads one {@link BatchEntry} from its replicas. Its futures fail with {@link RequestException}. Confined to the shard's loop. */
 final class BatchReader {
     private final BatchCoordinator coordinator;
     private final PartitionKey logKey;
+    private final ConsistencyLevel consistency;
     private final ByteWriter encodedEntry = new ByteWriter();
 
-    BatchReader(BatchCoordinator coordinator, PartitionKey logKey) {
+    BatchReader(BatchCoordinator coordinator, PartitionKey logKey, ConsistencyLevel consistency) {
         this.coordinator = coordinator;
         this.logKey = logKey;
+        this.consistency = consistency;
     }
 
     /** Completes with nothing if the entry is deleted or has expired. */
@@ -26,7 +29,7 @@ final class BatchReader {
         return readRows().thenApply(this::decodeFirstRows);
     }
 
-    /** Stands for {@link #readHeader} if a majority has returned the entry's first row already. */
+    /** Stands for {@link #readHeader} if a scan has returned the entry's first row already. */
     Optional<BatchRows.Header> decodeFirstRows(byte[] rows) {
         var _ = BatchRows.appendChunks(rows, encodedEntry);
         return Optional.ofNullable(BatchRows.findHeader(rows, coordinator.getWallSeconds()));
@@ -46,7 +49,7 @@ final class BatchReader {
 
     private CompletableFuture<byte[]> readRows() {
         ReadCommand command = BatchRows.createRead(logKey, encodedEntry.length(), coordinator.getWallSeconds());
-        return RequestFuture.<ReadResult>startRequest(callback -> coordinator.readAtMajority(command, callback))
+        return RequestFuture.<ReadResult>startRequest(callback -> coordinator.data.read(command, consistency, callback))
                 .thenApply(ReadResult::rows);
     }
 }

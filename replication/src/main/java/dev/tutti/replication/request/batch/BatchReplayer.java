@@ -219,7 +219,7 @@ public final class BatchReplayer implements InternalTableScanner.Listener {
 
     /** This replica may have missed the deletion of the entry, or its start, so a majority decides. */
     private CompletableFuture<Void> replay(PartitionKey key) {
-        var reader = new BatchReader(coordinator, key);
+        var reader = new BatchReader(coordinator, key, ConsistencyLevel.findMajority(coordinator.getMetadata(), key));
         return reader.readHeader()
                 .thenCompose(found -> found.filter(header -> header.state().needsReplay())
                         .map(header -> shard.loop()

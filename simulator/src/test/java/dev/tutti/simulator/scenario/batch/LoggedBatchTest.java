@@ -197,6 +197,20 @@ class LoggedBatchTest {
         assertThat(batches.readValues(FIRST_TABLE, SECOND_TABLE)).containsExactly(1, 1);
     }
 
+    @Test
+    void finishesABackdatedBatchAfterAnOutageOfUnderHalfTheGracePeriod() {
+        var batches = new BatchScenario(SHORT_GRACE_SECONDS, false);
+        batches.simulation.runFor(Duration.ofSeconds(SHORT_GRACE_SECONDS));
+        batches.interruptBatch(QUORUM, backdateBatch(batches, 8), SECOND_TABLE);
+        batches.scenario.isolateNode(batches.reader);
+        batches.simulation.runFor(Duration.ofSeconds(16));
+        batches.simulation.getNetwork().heal();
+
+        batches.waitForReplays();
+
+        assertThat(batches.readValues(FIRST_TABLE, SECOND_TABLE)).containsExactly(1, 1);
+    }
+
     private static String backdateBatch(BatchScenario batches, double ageSeconds) {
         return BATCH.replace(
                 "BEGIN BATCH",

@@ -11,6 +11,7 @@ import dev.tutti.replication.snapshot.SnapshotBatches.RetentionRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Capture;
 import dev.tutti.replication.snapshot.SnapshotProtocol.PageImportRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.RestoreTarget;
+import dev.tutti.replication.snapshot.SnapshotProtocol.Table;
 import dev.tutti.simulator.batch.BatchWorkload;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
@@ -114,6 +115,64 @@ class BatchSnapshotTest {
         assertThat(retainBatches()).isGreaterThan(epoch);
     }
 
+    @Test
+    void exportsNoRowOfATableOutsideTheSnapshot() {
+        int firstId = driver.catalog.tables().stream()
+                .filter(table -> table.name().equals("first"))
+                .findFirst()
+                .orElseThrow()
+                .id();
+        createOtherKeyspace(3);
+        var _ = retainBatches();
+        scenario.executeStatement(client, BATCH.replace("music.second", "other.second"));
+
+        ExportedPage page = scenario.simulation.await(startExport(SimulatedCluster.KEYSPACE, driver.catalog.tables()));
+
+        assertThat(page.tableIds()).containsExactly(firstId);
+        assertThat(page.mutations()).isEqualTo(SnapshotBatches.selectMutations(page.mutations(), firstId, _ -> 0));
+    }
+
+    @Test
+    void exportsNoPartOfABatchThatFollowedATruncate() {
+        var _ = retainBatches();
+        var _ = driver.saveParts();
+        scenario.executeStatement(client, "TRUNCATE music.first");
+        scenario.executeStatement(client, BATCH);
+
+        CompletableFuture<ExportedPage> export = startExport(SimulatedCluster.KEYSPACE, driver.catalog.tables());
+        scenario.simulation.runUntil(export::isDone);
+
+        assertThat(export.exceptionNow()).hasMessageContaining("music.first was dropped or truncated");
+    }
+
+    @Test
+    void exportsTheBatchesOfTwoReplicasWhileOneIsDown() {
+        createOtherKeyspace(2);
+        List<Table> tables = new SnapshotDriver(scenario, saver).catalog.tables();
+        var _ = retainBatches();
+        for (int key = 0; key < 10; key++) {
+            scenario.executeStatement(client, BATCH.replace("music.", "other.").replace("(1)", "(" + key + ")"));
+        }
+        byte[] expected =
+                scenario.simulation.await(startExport("other", tables)).mutations();
+        scenario.getNode(2).getMachine().killProcess();
+        scenario.simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(scenario.simulation.await(startExport("other", tables)).mutations())
+                .isNotEmpty()
+                .isEqualTo(expected);
+    }
+
+    private void createOtherKeyspace(int factor) {
+        scenario.executeStatement(
+                client,
+                "CREATE KEYSPACE other WITH replication = {'class': 'SimpleStrategy', 'replication_factor': " + factor
+                        + "}");
+        scenario.executeStatement(client, "CREATE TABLE other.first (k int PRIMARY KEY)");
+        scenario.executeStatement(client, "CREATE TABLE other.second (k int PRIMARY KEY)");
+        scenario.converge();
+    }
+
     private void withholdEpochs(SimulatedNode... nodes) {
         List<String> addresses = Stream.of(nodes).map(SimulatedNode::getAddress).toList();
         scenario.simulation
@@ -128,9 +187,13 @@ class BatchSnapshotTest {
                 .epoch();
     }
 
+    private CompletableFuture<ExportedPage> startExport(String keyspace, List<Table> tables) {
+        return saver.call(node -> node.getSnapshotBatches()
+                .exportBatches(new ExportRequest(SNAPSHOT.snapshotId(), keyspace, tables, null)));
+    }
+
     private byte[] exportBatches() {
-        ExportedPage page = scenario.simulation.await(saver.call(node -> node.getSnapshotBatches()
-                .exportBatches(new ExportRequest(SNAPSHOT.snapshotId(), SimulatedCluster.KEYSPACE, null))));
+        ExportedPage page = scenario.simulation.await(startExport(SimulatedCluster.KEYSPACE, driver.catalog.tables()));
         assertThat(page.nextPosition()).isNull();
         return page.mutations();
     }
