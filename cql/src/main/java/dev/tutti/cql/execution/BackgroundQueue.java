@@ -1,7 +1,7 @@
 package dev.tutti.cql.execution;
 
 import dev.tutti.core.runtime.EventLoop;
-import dev.tutti.replication.request.RequestPacer;
+import dev.tutti.replication.scheduler.RequestPacer;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

@@ -16,7 +16,7 @@ import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.cql.trace.TraceStore;
 import dev.tutti.cql.types.TimeUuids;
 import dev.tutti.replication.request.DataService;
-import dev.tutti.replication.request.RequestPacer;
+import dev.tutti.replication.scheduler.RequestPacer;
 import java.util.Map;
 import java.util.UUID;
 import java.util.WeakHashMap;

@@ -14,9 +14,9 @@ import dev.tutti.replication.request.RangeScanCommand;
 import dev.tutti.replication.request.ReplicaBinding;
 import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
-import dev.tutti.replication.request.RequestPacer;
 import dev.tutti.replication.request.RequestTrace;
 import dev.tutti.replication.request.WriteAcknowledgement;
+import dev.tutti.replication.scheduler.RequestPacer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

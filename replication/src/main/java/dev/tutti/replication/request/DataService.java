@@ -4,6 +4,7 @@ import dev.tutti.cluster.time.RequestTime;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
+import dev.tutti.replication.scheduler.RequestPacer;
 import org.jspecify.annotations.Nullable;
 
 /** Coordinates requests for any partition of the cluster. Each shard loop has its own instance, confined to it. */

@@ -4,7 +4,6 @@ import dev.tutti.core.runtime.BackgroundScheduler;
 import dev.tutti.core.runtime.Cancellable;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.WorkClass;
-import dev.tutti.replication.request.RequestPacer;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

@@ -13,8 +13,8 @@ import dev.tutti.replication.request.PartitionPage;
 import dev.tutti.replication.request.RangeScanCommand;
 import dev.tutti.replication.request.ReplicaBinding;
 import dev.tutti.replication.request.RequestCallback;
-import dev.tutti.replication.request.RequestPacer;
 import dev.tutti.replication.request.WriteAcknowledgement;
+import dev.tutti.replication.scheduler.RequestPacer;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 

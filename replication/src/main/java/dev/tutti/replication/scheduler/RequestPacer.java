@@ -1,4 +1,4 @@
-package dev.tutti.replication.request;
+package dev.tutti.replication.scheduler;
 
 /** Tells how much room live requests leave for background ones. Confined to one shard's loop. */
 public interface RequestPacer {
