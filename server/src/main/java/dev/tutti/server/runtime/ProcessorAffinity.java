@@ -65,9 +65,9 @@ public final class ProcessorAffinity {
     }
 
     /** Confines the current thread, one of threadCount loop threads, to the reserved processors if each can have one. */
-    void restrictLoop(int threadCount) {
+    void restrictLoop(int threadIndex, int threadCount) {
         if (isActive()) {
-            Linux.setAffinity(Linux.CURRENT_THREAD, getLoopProcessors(threadCount));
+            Linux.setAffinity(Linux.CURRENT_THREAD, getLoopProcessors(threadIndex, threadCount));
         }
     }
 
@@ -82,8 +82,12 @@ public final class ProcessorAffinity {
         return selectProcessors(reservedCount, processors.cardinality());
     }
 
-    BitSet getLoopProcessors(int threadCount) {
+    /** If the threads need all reserved processors, each gets one. Linux may otherwise wake two on the same. */
+    BitSet getLoopProcessors(int threadIndex, int threadCount) {
         int count = computeReservedCount(threadCount);
+        if (threadCount == count && threadIndex < count) {
+            return selectProcessors(threadIndex, threadIndex + 1);
+        }
         return selectProcessors(0, threadCount <= count ? count : processors.cardinality());
     }
 

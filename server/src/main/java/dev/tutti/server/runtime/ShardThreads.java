@@ -40,7 +40,7 @@ public final class ShardThreads {
             }
             int threadCount = getActiveCount();
             // Another program may be using the reserved processors, while others are idle.
-            updateAffinity(favorsLatency ? threadCount : 0);
+            updateAffinity(hasSpareProcessors && !spinPolicy.hasLastingContention() ? threadCount : 0);
             for (int shard = 0; shard < loops.size(); shard++) {
                 if (shard % threadCount != index && loops.get(shard).isOnCurrentThread()) {
                     thread.moveLoop(loops.get(shard), threads.get(shard % threadCount));
@@ -62,7 +62,7 @@ public final class ShardThreads {
             if (threadCount == 0) {
                 affinity.releaseLoop();
             } else {
-                affinity.restrictLoop(threadCount);
+                affinity.restrictLoop(index, threadCount);
             }
         }
     }

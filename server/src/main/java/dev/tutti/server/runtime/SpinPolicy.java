@@ -23,11 +23,16 @@ final class SpinPolicy {
 
     private static final long CONTENTION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** A collection or a pause costs one or two windows. Losses in this many consecutive ones come from another program. */
+    private static final int LASTING_WINDOW_COUNT = 5;
+
     private double meanIdleNanos = MAX_IDLE_SAMPLE_NANOS;
     private long windowStartNanos;
     private long lostNanos;
     private long contentionEndNanos;
     private boolean isContended;
+    private int contendedWindowCount;
+    private boolean hasLastingContention;
 
     SpinPolicy(long nowNanos) {
         windowStartNanos = nowNanos;
@@ -39,11 +44,15 @@ final class SpinPolicy {
         lostNanos += iteration.lostNanos();
         long nowNanos = iteration.endNanos();
         if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
-            if (lostNanos > MAX_LOST_SHARE * (nowNanos - windowStartNanos)) {
+            boolean hasLostTime = lostNanos > MAX_LOST_SHARE * (nowNanos - windowStartNanos);
+            contendedWindowCount = hasLostTime ? Math.min(contendedWindowCount + 1, LASTING_WINDOW_COUNT) : 0;
+            if (hasLostTime) {
                 isContended = true;
+                hasLastingContention |= contendedWindowCount == LASTING_WINDOW_COUNT;
                 contentionEndNanos = nowNanos + CONTENTION_DELAY_NANOS;
             } else if (nowNanos - contentionEndNanos >= 0) {
                 isContended = false;
+                hasLastingContention = false;
             }
             windowStartNanos = nowNanos;
             lostNanos = 0;
@@ -53,6 +62,11 @@ final class SpinPolicy {
     /** Returns whether the thread has recently had to share its processor. */
     boolean isContended() {
         return isContended;
+    }
+
+    /** Returns whether the current contention has lasted for so long that the thread should try other processors. */
+    boolean hasLastingContention() {
+        return hasLastingContention;
     }
 
     /** Returns for how long the thread polls before it sleeps. */

@@ -35,14 +35,15 @@ class ProcessorAffinityTest {
 
         assertThat(affinity.resizeReservation(1)).isFalse();
         assertThat(affinity.getWorkerProcessors().stream()).containsExactly(6, 7);
-        assertThat(affinity.getLoopProcessors(1).stream()).containsExactly(4, 5);
+        assertThat(affinity.getLoopProcessors(0, 1).stream()).containsExactly(4, 5);
 
         assertThat(affinity.resizeReservation(3)).isTrue();
         assertThat(affinity.getWorkerProcessors().stream()).containsExactly(7);
-        assertThat(affinity.getLoopProcessors(3).stream()).containsExactly(4, 5, 6);
+        assertThat(affinity.getLoopProcessors(0, 3).stream()).containsExactly(4);
+        assertThat(affinity.getLoopProcessors(2, 3).stream()).containsExactly(6);
 
         assertThat(affinity.resizeReservation(4)).isFalse();
-        assertThat(affinity.getLoopProcessors(4)).isEqualTo(processors);
+        assertThat(affinity.getLoopProcessors(0, 4)).isEqualTo(processors);
 
         assertThat(affinity.resizeReservation(2)).isTrue();
         assertThat(affinity.getWorkerProcessors().stream()).containsExactly(6, 7);

@@ -33,6 +33,22 @@ class SpinPolicyTest {
         assertThat(policy.getSpinNanos()).isPositive();
     }
 
+    @Test
+    void tellsLastingContentionFromBriefLosses() {
+        runIterations(200, 50, 50);
+        runIterations(300, 50, 0);
+        runIterations(200, 50, 50);
+        assertThat(policy.isContended()).isTrue();
+        assertThat(policy.hasLastingContention()).isFalse();
+
+        runIterations(600, 50, 50);
+        runIterations(1_500, 50, 0);
+        assertThat(policy.hasLastingContention()).isTrue();
+
+        runIterations(1_000, 50, 0);
+        assertThat(policy.hasLastingContention()).isFalse();
+    }
+
     private void runIterations(long durationMillis, long idleMicros, long lostMicros) {
         for (long endNanos = nowNanos + durationMillis * 1_000_000; nowNanos < endNanos; ) {
             nowNanos += (idleMicros + BUSY_MICROS + lostMicros) * 1000;
