@@ -46,6 +46,9 @@ public final class PartitionCache {
     /** About as many misses are remembered as the cache holds partitions of 1 KiB. */
     private static final int SLOTS_PER_RECENT_MISS = 4;
 
+    /** A whole partition takes a block of each layer, which doubled the disk reads of a node that had just started. */
+    private static final int MAX_EAGER_FILE_RATIO = 16;
+
     private static final int MAX_SLOT_COUNT = 1 << 28;
 
     /** The hand visits runs of slots in a scattered order; a linear sweep would leave the slots ahead of it dense. */
@@ -121,9 +124,13 @@ public final class PartitionCache {
     /**
      * Records a miss, and returns whether the partition is worth loading whole: while there is room, or else at its second
      * miss. Until then a read takes only its own rows, and evicts nothing.
+     *
+     * @param fileBytes the size of the shard's files. If they far exceed the cache, the room is kept for second misses
      */
-    boolean admitMiss(PartitionKey key) {
-        return (sizeBytes + maxPartitionBytes <= capacityBytes && entryCount < getMaxEntryCount())
+    boolean admitMiss(PartitionKey key, long fileBytes) {
+        return (sizeBytes + maxPartitionBytes <= capacityBytes
+                        && entryCount < getMaxEntryCount()
+                        && fileBytes / MAX_EAGER_FILE_RATIO <= budget.totalBytes())
                 || recentMisses.recordMiss(key);
     }
 
