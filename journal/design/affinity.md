@@ -39,3 +39,34 @@ threads for TLS handshakes and passwords would inherit its processor, and two no
 on the same ones. The cost is that background work on an idle node has half of the processors.
 
 A sync interval of 400 µs had the lower write latency in all three comparisons at equal settings, so it is the default.
+
+## Three shard threads on four processors
+
+With [data ten times memory](../measurements/ten-times-memory.md), a node of four CPUs ran three polling shard threads. Only two processors were reserved, so the third thread
+shared one with the collector and the background work. Preemption caused 30 to 55% of the slow requests.
+
+The reservation now follows the number of active threads, up to all processors but one. The loops are confined to it, and every other thread to the rest.
+The two lines are single runs of one build on the same files, at 55,000 operations/s. The first had the change and the log's priority patched out. Cells are the write p99 of each 10 s, in ms.
+
+| Reservation | Healthy | Outage | Catch-up | Converged | Refused in the first 20 s of a cold start under load |
+|---|---|---|---|---|---|
+| Half of the processors | 7.7 | 9.8, 6.5, 5.0 | 10.9, 6.2, 11.6 | 4.5 | 70,500 |
+| One per active thread, and the log at nice -20 | 3.6 | 12.2, 4.5, 3.5 | 7.4, 5.2, 8.6 | 3.2 | 136,500 |
+
+**The cost is the last column.** A cluster that starts without a warm-up has one processor for its compilers, and is overloaded for up to twice as long.
+
+Preemption of the loops remained, in bursts of two or three seconds that began with a collection. The suspected cycle: two loops wake on one processor, lose 15% of 100 ms, take that for
+another program, and move onto the workers' processor for 2 s. So threads that fill the reservation are now bound to one processor each, and only 500 ms of losses release them.
+While the reservation has room they stay unbound, because several nodes on one machine would all choose its first processor.
+
+### The log's priority
+
+The workers are entitled to their weight's share of the time in which the log could run, and a kernel with a tick of 4 ms gives it to them a tick at a time.
+A probe slept for 300 µs and worked for 40, beside two busy threads on its processor. Each figure is one run of 4 s.
+
+| Nice value of the busy threads | 9 | 12 | 15 | 19 |
+|---|---|---|---|---|
+| The probe's time lost in delays above 0.5 ms | 3.7% | 2.2% | 1.0% | 0.5% |
+
+Other slice lengths gave 0.6 to 1.9% at nice 12. Workers at nice 19 or `SCHED_IDLE` would starve beside any other program, and loops wait for them at each safepoint.
+So the log takes nice -20 where it may. Its gain on a node was not measured apart from the reservation's.
