@@ -86,6 +86,19 @@ class BlockAccessTest {
     }
 
     @Test
+    void admitsPartitionToEmptyCacheAtItsSecondMissIfFilesAreFarLarger() {
+        fixture.writeFile(keys.stream().map(key -> createInsert(key, 0, 1)).toList());
+        fixture.writeFile(IntStream.range(0, 20)
+                .mapToObj(row -> createInsert(keys.getLast(), row, 1, createLargeValue()))
+                .toList());
+
+        for (int expectedHitCount : new int[] {0, 0, 1}) {
+            assertThat(fixture.readTimestamps(keys.getFirst())).containsExactly(1L);
+            assertThat(fixture.engine.getStatistics().cacheHitCount()).isEqualTo(expectedHitCount);
+        }
+    }
+
+    @Test
     void keepsLargeRowOutOfBlockOfPrecedingPartition() throws StorageException {
         fixture.writeFile(
                 List.of(createInsert(keys.getFirst(), 0, 1), createInsert(keys.getLast(), 0, 1, createLargeValue())));

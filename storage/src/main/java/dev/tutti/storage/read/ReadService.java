@@ -171,7 +171,8 @@ public final class ReadService {
                 isKnownWide ? cache.getWidePartitions().find(key) : null;
         WidePartition cached = wideEntry == null ? null : wideEntry.getPartition();
         DeletionSummary summary = cache.getSummaries().find(command);
-        boolean skipsWholePartition = isKnownWide || !cache.admitMiss(key, view.files().getSizeBytes());
+        boolean skipsWholePartition =
+                isKnownWide || !cache.admitMiss(key, view.files().getSizeBytes());
         PartitionReader reader = loopReader;
         ReadResult result;
         plan.begin(Map.of(), computeLoadLimitBytes(0));
