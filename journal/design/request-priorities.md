@@ -31,3 +31,18 @@ These were judged by reasoning, and only the last was built.
 - Without live traffic both rules are off, since a share of 2 is still less than an idle node can do. Traffic counts as live from 32 requests a second on one shard.
 - A write carries no priority to its replicas. They share one log, so delaying it there would gain nothing.
 - An aggregate or a filter may be unable to return a short page. Unless its role has the background priority, its listings stop yielding after 500 ms.
+
+## On shared processors
+
+`bench/scan-interference` ran with three nodes, both clients and the snapshot on the same three CPUs of a busy machine, 425 MB of data for each node in the page cache, and 2,000 operations/s.
+The scan's client competes with the nodes there, so the runs show the direction and not the target of 1 ms. One run each; the later build still had the longer pages.
+
+| | Before | After |
+|---|---|---|
+| Read p50/p99 without a scan, ms | 0.4/4.8 to 5.2 | 0.5 to 0.6/5.3 to 5.9 |
+| With a scan by 64 threads, and later a snapshot | 29 to 58/122 to 202 | 1.9 to 4.1/15 to 64 |
+| `LIMIT 10` meanwhile, p50 in ms | 306 | 7.3 |
+| That scan, rows/s | 653,000 | 315,000 |
+| The scan of the idle cluster, rows/s | 936,000 | 936,000 |
+
+No scan had an error. On the same CPUs, a saturating `zolt` client with the background priority ran 11,000 to 17,000 operations/s beside 500 live ones, and 68,000 after those had ended.
