@@ -13,11 +13,11 @@ taskset -c 24-31 bench/latency-digest 127.0.0 bin/tutti cluster bench --cpus 0-7
 |---|---|
 | 76ebc4fa | [Cheaper adoption of an epoch](../design/epoch-adoption.md), and [more statement kinds in the warm-up](../design/warm-up.md#other-statements) |
 | a8e8e760 | Rehearsals that finish; [a processor for each shard thread](../design/affinity.md), huge pages, and learners. Its host was busier |
-| fd3c39b4 | A warm-up without syncs, which also rehearses status requests |
+| 2ab9af42 | A warm-up without syncs, which also rehearses status requests; and cheaper requests |
 
 ## Drawn workloads
 
-Zolt's 110,000 operations/s would be 60% of the first two seeds' saturation, and 90% with a node down; that was not run. Each seed runs at a fifth of its saturation, the share that Zolt's rate is of `zolt`'s. Saturation
+Zolt's 110,000 operations/s would be 60 to 90% of these seeds' saturation, which leaves no room for an outage; that was not run. Each seed runs at a fifth of its saturation, the share that Zolt's rate is of `zolt`'s. Saturation
 is one window of 5 s at 1,024 requests in flight, and the client's I/O threads were part of its limit.
 
 | Build | Seed | Saturation | Offered | Healthy | Outage | Catch-up and after | Identical after, s | Steal, % |
@@ -25,6 +25,11 @@ is one window of 5 s at 1,024 requests in flight, and the client's I/O threads w
 | 76ebc4fa | 9102 | 179,000 | 35,700 | 1.5, 2.5 | 3.8, **5.8** | 4.2, **5.7** | 17 | 0.2 |
 | 76ebc4fa | 9103 | 184,000 | 36,700 | 1.7, 2.4 | 3.2, **5.0** | 3.2, 4.4 | 18 | 0.1 |
 | a8e8e760 | 9102 | | 35,700 | 1.8, 2.5 | 2.7, 3.8 | 3.1, **5.5** | 19 | 0.6 |
+| 2ab9af42 | 9201 | 125,000 | 24,900 | 3.2, **5.3** | 2.4, 3.7 | **7.6, 11** | 16 | 1.1 and 3.1 in the two misses |
+| 2ab9af42 | 9202 | 152,000 | 30,500 | 2.4, 2.2 | 2.5, 3.0 | 2.8, 3.4 | 16 | 0 |
+| 2ab9af42 | 9203 | 123,000 | 24,600 | 2.2, 3.9 | 2.4, 3.3 | 2.4, 4.0 | 14 | 0.3 |
+
+The last three seeds were new. Two pass, and one counts as disturbed. Their saturation had 0.1 to 2.2% steal, and the client explained 67 to 99% of its slow requests.
 
 I expected large partitions, pages and batches to hold up the point reads on their loop. They did not: in the healthy phase the largest cause on the nodes was the log's sync, with 16 to 30%,
 and no task had 5%. The failures came from the events.
@@ -41,10 +46,11 @@ The benchmark first blamed the restarted node, which is preempted all through it
 
 | Build | Operations/s | Healthy | Outage | Catch-up and after | Steal, % | Slow requests due to the client, by phase |
 |---|---|---|---|---|---|---|
+| 2ab9af42 | 150,000 | 1.2, 2.1 | 1.8, 3.3 | 2.4, **5.4** | 0.4 | 7 to 41% |
 | 76ebc4fa | 190,000 | 2.1, 3.0 | 3.2, **5.2** | **6.4, 7.5** | 0 | 36 to 47% |
 | a8e8e760 | 190,000 | 3.3, **5.2** | 3.0, **5.0** | **14, 16** | 1.8 | 40 to 64% |
 
-The worst seconds are the client's I/O threads: 95 to 100% in the second of the kill (16 ms), and 100% in a second of 71 ms during the restart.
+At 150,000 the one miss was a second with 24 ms, of which `log sync` explained 99%. At 190,000 the worst seconds are the client's I/O threads: 95 to 100% in the second of the kill (16 ms), and 100% in a second of 71 ms during the restart.
 
 ## Ring changes
 
@@ -87,4 +93,4 @@ Build a8e8e760 at 110,000 operations/s. **The client is the limit in both**, so 
 | A long catch-up under 5 ms | Stalls of the one disk under 300 MB/s of writes. With a disk per node, a quorum should hide one node's stall. Their cause was not found | `log sync` explains 81 to 99% of the four worst seconds |
 | Ring changes under 5 ms | Two 6-core nodes serve all requests while they feed the new one, and their loops queue. The client's I/O threads also stall when the nodes change | `queue` explains 95 and 100% of two seconds with 21 and 31 ms, and the client 100% of one with 24 ms |
 | A schema change without a stall | Every prepared statement is compiled again on a shard's loop, even if its table is unchanged | Tasks of 6 to 10 ms in the second of the change |
-| A restart in 15 s | The rehearsals wait about 7 s for their timers, and the added statements need compiling too | 17 to 21 s, against 13 to 16 s before |
+| A restart in 15 s | The rehearsals wait about 7 s for their timers, and the added statements need compiling too | 14 to 18 s, against 13 to 16 s before; 17 to 21 s while the scratch cluster synced |
