@@ -79,6 +79,22 @@ Three clusters ran at once on a 32-vCPU EPYC machine, each with its own client o
 I expected the second core to add a third. It cost 19 to 46% more CPU per operation and added no rate, so the default stays one shard. Steal favours the middle column, and the
 client used both of its threads on seeds 2000 and 3008. Huge pages did not delay a restart of an 8-core node under load: 13.1 and 14.0 s, against 11.1 and 17.7 s.
 
+## Against 052ba24f, and TLS
+
+Two clusters ran `zolt` at the same time, each in a closed loop, on five processors that they shared with their clients. After 100 s of warm-up, the cells are µs of server CPU per operation over 30 s.
+The runs are of commits fa7ded05 and 8f973463. One cluster ends a few seconds before the other, so the rates do not compare.
+
+| Pair | First run | Second run |
+|---|---|---|
+| This build; 052ba24f | 23.4; 22.9 | 23.0; 23.2 |
+| TLS everywhere; none | 25.5; 24.4 | 24.2; 23.1 |
+
+Only this build has huge pages, so without them it would be about 7% behind. `MaxHlcTimeTable` was the suspect, but its prefetch, the largest part, is 0.7% of the profile.
+
+A profile puts TLS at 5% too: 2.5% to wrap, and 1.7% to unwrap. So the server's cryptography does not explain the 69% of an earlier run. The client's JDK engine or the host may; neither was measured.
+
+No run on separate processors followed these changes, neither of `zolt` nor beside Cassandra.
+
 ## Designs that were not built
 
 | Design | Its limit, by the profile | Why not |
