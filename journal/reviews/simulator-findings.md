@@ -230,3 +230,5 @@ and thousands of rows. A pull then moves 60 rows a second, and a ring change nee
 | Fewer rows, or no such layout | Pages of one row found the bugs of split partitions |
 | Read the next page ahead | At most twice as fast, for twice the memory of a session |
 | Go on only while pages are transferred, for at most one disk access per page of a node's data | Chosen. A stall still fails at three minutes, and an endless repetition at the bound |
+
+The first version also counted the digests that every round sends, so a stall failed only at the bound. `ProgressDeadlineTest` now covers both cases.

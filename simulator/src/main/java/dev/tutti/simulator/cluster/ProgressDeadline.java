@@ -57,9 +57,10 @@ final class ProgressDeadline {
                 * layout.maxDiskLatency().toNanos();
     }
 
+    /** Omits sentDigestBytes, which every round raises, even in a stall. */
     private static long countTransferredBytes(ShardContext shard) {
         ConvergenceStatus.Counters counters = shard.convergence().getStatus().counters();
-        return counters.scannedBytes() + counters.sentRowBytes() + counters.sentDigestBytes();
+        return counters.scannedBytes() + counters.sentRowBytes();
     }
 
     private static long sumShards(SimulatedNode node, ToLongFunction<ShardContext> measure) {
