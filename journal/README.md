@@ -126,6 +126,7 @@
 - [Testing founding, the sole acceptor and the overrides](reviews/founding-test.md)
 - [The independent fault check](reviews/independent-check.md)
 - [What the tests on real processes found](reviews/integration-tests.md)
+- [A test of learners](reviews/learners.md)
 - [Test of lightweight transactions and forwarding](reviews/lightweight-transactions-test.md)
 - [Test of full disks, large frames, range tombstones and rolling restarts](reviews/limits-test.md)
 - [Object mappers against Tutti and Cassandra](reviews/object-mappers.md)
@@ -287,6 +288,7 @@
 
 ## bugs/membership
 
+- [Logged batches were refused beside a dead joiner](bugs/membership/batch-skips-demotion.md)
 - [`decommission` waited forever after an early cancellation](bugs/membership/decommission-cancelled-early.md)
 - [`decommission` succeeded while the node still held its ranges](bugs/membership/decommission-new-address.md)
 - [`decommission --host A B` removed A too](bugs/membership/decommission-removes-host.md)

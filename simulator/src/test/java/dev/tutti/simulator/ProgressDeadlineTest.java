@@ -17,8 +17,16 @@ class ProgressDeadlineTest {
     private static final Duration TOLERANCE = Duration.ofMillis(500);
     private static final int KEY_COUNT = 600;
 
-    private final Scenario scenario =
-            new Scenario(1, new ClusterLayout(3, 3, 1, 3, 5, Duration.ofMillis(20), Layouts.createFixedLayout(3, 3, 5).settings()));
+    private final Scenario scenario = new Scenario(
+            1,
+            new ClusterLayout(
+                    3,
+                    3,
+                    1,
+                    3,
+                    5,
+                    Duration.ofMillis(20),
+                    Layouts.createFixedLayout(3, 3, 5).settings()));
 
     @BeforeEach
     void writeRows() {

@@ -162,7 +162,7 @@ public abstract class CoordinatedRequest<T> {
         }
         Route route = context.routes.getRoute(table.keyspaceId(), range);
         int aliveMask = context.peerHealth.findAliveMask(route);
-        RequestFailure refusal = route.checkAvailability(consistency, aliveMask);
+        RequestFailure refusal = route.checkQuorum(consistency, aliveMask);
         if (refusal != null) {
             return refuseOrAwaitDemotion(route, aliveMask, refusal);
         }

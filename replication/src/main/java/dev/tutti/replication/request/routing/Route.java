@@ -106,8 +106,13 @@ public final class Route {
                 .toList();
     }
 
-    /** Returns the refusal of a request for which the replicas in aliveMask are too few, or null. */
+    /** Returns the refusal of a statement for which the replicas in aliveMask are too few even after a demotion, or null. */
     public @Nullable RequestFailure checkAvailability(ConsistencyLevel consistency, int aliveMask) {
+        return needsDemotion(consistency, aliveMask) ? null : checkQuorum(consistency, aliveMask);
+    }
+
+    /** Returns the refusal of an attempt for which the replicas in aliveMask are too few at this version, or null. */
+    public @Nullable RequestFailure checkQuorum(ConsistencyLevel consistency, int aliveMask) {
         if (getPolicy(consistency).isQuorum(aliveMask)) {
             return null;
         }

@@ -130,8 +130,7 @@ public final class TransactionCoordinator implements ForwardedHandler {
         }
         Route route =
                 context.routes.getRoute(table.keyspaceId(), Tokens.getRange(key.token(), metadata.getRangeCount()));
-        int aliveMask = context.peerHealth.findAliveMask(route);
-        return route.needsDemotion(consistency, aliveMask) ? null : route.checkAvailability(consistency, aliveMask);
+        return route.checkAvailability(consistency, context.peerHealth.findAliveMask(route));
     }
 
     void enqueue(QueuedStatement statement) {

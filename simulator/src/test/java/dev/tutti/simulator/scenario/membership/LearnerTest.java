@@ -26,6 +26,7 @@ import dev.tutti.testkit.simulation.SimulatedNetwork.Message;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,6 +94,27 @@ class LearnerTest {
             assertThat(scenario.executeStatement(client, "SELECT owner FROM music.locks WHERE id = " + id))
                     .containsExactly(7);
         }
+    }
+
+    @Test
+    void servesLoggedBatchWhenPromotedJoinerAndReplicaDie() {
+        CqlClient client = scenario.connectClient(2);
+        scenario.executeStatement(client, "CREATE TABLE music.locks (id int PRIMARY KEY, owner int)");
+        var _ = startJoin(MovePhase.PROMOTED);
+        injectFault(Fault.KILL, joiner, retained);
+        // The coordinator notices the closed connections, but gossip reports nothing yet.
+        scenario.simulation.runFor(Duration.ofMillis(100));
+        assertThat(cluster.getLatestMetadata().countRanges(ReplicaSet::isPromoted))
+                .isPositive();
+
+        scenario.executeStatement(
+                client,
+                IntStream.range(0, KEY_COUNT)
+                        .mapToObj(id -> "INSERT INTO music.locks (id, owner) VALUES (" + id + ", 7);")
+                        .collect(Collectors.joining(" ", "BEGIN BATCH ", " APPLY BATCH")));
+
+        assertThat(scenario.executeStatement(client, "SELECT owner FROM music.locks"))
+                .hasSize(KEY_COUNT);
     }
 
     @Test
