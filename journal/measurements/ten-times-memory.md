@@ -6,7 +6,7 @@ Three nodes of four CPUs shared one disk on an otherwise idle 32-vCPU AMD EPYC v
 ```sh
 data="--aged --listeners 9300000 --sessions 4 --read-back none"
 tutti cluster bench --heap-size 20g --set shards=3 --directory /data --keep -- $data --duration 45s --rate 1000    # 11 minutes
-taskset -c 12-31 bench/disk-profile /data/tutti-bench/node1 127.0.0.1 8 \
+taskset -c 12-31 bench/disk-profile /data/tutti-bench 127.0.0 \
   tutti cluster bench --cpus 0-3:4-7:8-11 --heap-size 700m --memory-limit 1200m --set shards=3 --directory /data --keep -- \
   $data --no-preload --warm-up 25s --zipf 0 --duration 15s --window 5s
 ```
@@ -29,11 +29,77 @@ The shared disk is the limit. It did about 95,000 reads/s, a block took 1.6 ms, 
 [An earlier build](../design/direct-reads.md#measurements) saturated the same number of disk reads at 69,000 operations/s, because it needed 1.9 for each read.
 The larger table of recent writes in ad4817d1 is the likely difference. The two were not compared on the same data.
 
-## The headline has no result
+## The headline
 
-One run at 55,000 operations/s with uniform keys had not ended after 280 s, and was stopped. Its output was in a pipe's buffer and was lost. Its phases up to the
-restart take about 140 s. The rest is the catch-up and a full comparison of 12 GiB under load, and which of them was still running is not known.
-The run with Zipf keys was not made. Neither were Cassandra and 052ba24f on this data, a node of 60 GB, or a comparison with 052ba24f in memory.
+**It is missed at both rates.** Cells are the read and write p99 of the phase's worst window of 10 s, in ms. Steal was at most 0.2%. The phases were shortened to 10 to 60 s.
+
+| Commit; data in memory | Load | Healthy | Outage: first 10 s; later | Catch-up | Converged | Copies identical after |
+|---|---|---|---|---|---|---|
+| 025f27da; 12 GiB in 1,200 MiB | Uniform, 55,000/s | 4.1, 7.6 | 9.8, 12; 6.9, 8.5 | 17, 16 | 4.0, 9.3 | 27 s |
+| The same | Zipf, 110,000/s | 8.0, 11 | 72, 50; 20, 22 | 15,900 requests failed | 5.2, 6.6 | 27 s |
+| fa7ded05 with half of the processors reserved; 20 GiB in 2,000 MiB | Uniform | 4.6, 7.7 | 8.3, 9.8; 4.9, 6.5 | 12, 12 | 2.9, 4.5 | 28 s |
+| fa7ded05; 20 GiB in 2,000 MiB | Uniform | 2.1, 3.6 | 11, 12; 2.8, 4.5 | 5.7, 8.6 | 1.8, 3.2 | 27 s |
+| The same | Zipf | 2.8, 4.1 | 19, 19; 3.9, 5.4 | 22, 20 | 6.2, 13 | 27 s |
+| The same, with `storage.min_sync_interval=200us` | Uniform | 2.5, 4.4 | 5.8, 8.1; 3.2, 4.5 | 31, 14 | 32, 12 | 28 s |
+| The same, with `-XX:ZTenuringThreshold=1` | Zipf | 7.2, 14 | 15, 17; 4.6, 6.5 | 24, 19 | 4.3, 11 | 28 s |
+
+The first two lines used the data above. The others had a heap of 1,400 MiB, six sessions, and files from `bench/load-files`. Those have three newer runs of edits, and cost 1.33 disk reads per
+uniform read instead of 1.10. Neither figure rose with a node down. A Zipf read took 0.5 to 0.6. More syncs lowered the median write by 0.35 ms, and neither option lowered the worst window.
+
+```sh
+bench/load-files /data 127.0.0 3 15300000 1400m --set shards=3    # 3 minutes
+taskset -c 12-30 bench/disk-profile /data/tutti-bench 127.0.0 \
+  tutti cluster bench --cpus 0-3:4-7:8-11 --heap-size 1400m --memory-limit 2000m --set shards=3 --directory /data --keep -- \
+  headline --zipf 0 --rate 55000 --healthy 10s --outage 30s --after-convergence 10s --no-verify \
+  --aged --listeners 15300000 --sessions 6 --read-back none --no-preload --json=report.json
+```
+
+The catch-up itself is small: a survivor scanned 2 MB/s, since blocks have their greatest HLC time in the index. The 27 s are the warm-up's timeout. A full `tutti verify` of 12 GiB took 103 s,
+and found 409 million rows identical. That is probably what an earlier run, stopped after 280 s, was waiting for.
+
+### The limit
+
+fio ran 4 KiB random reads beside synchronous writes on the same disk, for 5 s a line.
+
+| Reads/s | Writers; syncs/s | Read p50; p99, µs | Sync p50; p99, µs |
+|---|---|---|---|
+| 45,700 | 3; 6,000 | 129; 362 | 337; 790 |
+| 45,700 | 9; 16,500 | 181; 618 | 514; 1,044 |
+| 140,900, saturated | 3; 300 | 659; 1,204 | 2,441; 3,948 |
+
+So at the headline's 45,000 to 55,000 reads/s the disk allows a read p99 of about 0.6 ms and a write p99 of 1.5 ms, with two hops of 0.1 ms and half a sync interval.
+A healthy cluster is at 3.5 and 2.4 times that. At saturation it did 95,000 to 100,000 reads/s of 1.7 to 2.1 ms each, which is 70% of fio's rate.
+
+### What stands in the way
+
+A steady second has a p99 of 3 to 4 ms, healthy or not. A window fails when 1% of its requests are slow, so one stall of 100 ms is enough. These are the bursts:
+
+| When | p99 of its seconds, ms | Attributed to | Status |
+|---|---|---|---|
+| The first 2 s after the kill | 14 to 53 | Cold code in `ClientSocket`, the client's I/O threads, the collector | Open |
+| The next 8 s | 5 to 10; to 31 with Zipf keys | Queues and the collector | Open. It ends about when the node is known to be down, so attempts and hints for it are the suspects |
+| 6 to 11 s after the restart, on the survivors | 11 to 49 | Preemption, queues and the collector | The first pulls start then. [Binding the loops](../design/affinity.md#three-shard-threads-on-four-processors) is aimed at the preemption |
+| The returned node's first seconds | To 24 | It made 1.8 disk reads per read, probably to fill its empty partition cache | A shard with far more data than cache now admits only second misses |
+| Once on each survivor, in one catch-up | 79 and 90 | All loops were suspended | Cause not found |
+| Twice on all nodes at once | 44 and 53 | Submitting reads took the time | Probably the host's disk |
+
+With Zipf keys a survivor's shards spent about 80% of their time in tasks at commit 025f27da, so every extra cost becomes a queue. A sixth of the time had a young collection running, on the one processor that the loops leave.
+
+### The read path's CPU
+
+A profile of one node at 36,500 uniform reads/s gave 18.5 µs of storage per read: 8.2 for the first attempt, of which 2.7 in filters, 5.3 for the submission, and 5.0 for the second attempt.
+
+| Change | By itself, in one profile on a busy machine |
+|---|---|
+| Loaded blocks use pooled buffers | They had been 34% of all allocation, and no longer appear |
+| The filters of all layers are prefetched together | Their share of the node's CPU fell from 3.4% to 2.1%. The whole first attempt did not get cheaper, within the noise |
+
+Saturation on the 20 GiB files was 102,000 operations/s at 102 µs, in a window in which the compiler still ran. **The goal of 60 µs remains missed**: the disk saturates first, and the shards poll meanwhile.
+
+### Cassandra
+
+Cassandra 5.0.9 had 22 GB of fully compacted SSTables from `bench/cassandra/write-sstables`, the same limit of 2,000 MiB, and a heap of 900 MiB. With uniform keys it served 6,300 operations/s and made 3.55 disk
+reads per read. **The hypervisor withheld 41% of its processors' time in that run**, and its warm-up was only 50 s. So the run gives no ratio. Commit 052ba24f was not run on this data.
 
 ## A first series that mostly read from memory, commit fc0099c6
 
