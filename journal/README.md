@@ -129,6 +129,7 @@
 - [A test of learners](reviews/learners.md)
 - [Test of lightweight transactions and forwarding](reviews/lightweight-transactions-test.md)
 - [Test of full disks, large frames, range tombstones and rolling restarts](reviews/limits-test.md)
+- [A test of logged batches and tracing](reviews/logged-batches-test.md)
 - [Object mappers against Tutti and Cassandra](reviews/object-mappers.md)
 - [Testing the order of statements](reviews/ordering-test.md)
 - [Test of the admission gate, lossy links and the TLS accept loop](reviews/overload-test.md)
@@ -271,6 +272,7 @@
 - [A schema change after a failed one skipped the survey of the heaps](bugs/limits/heap-survey-skipped-after-timeout.md)
 - [Invalid frames were accepted](bugs/limits/invalid-frames-accepted.md)
 - [A peer's message that broke an invariant was applied, or stopped the node](bugs/limits/invalid-peer-messages.md)
+- [A large logged batch stayed partial without any fault](bugs/limits/large-batch-never-finished.md)
 - [Large requests delay other clients (partly fixed)](bugs/limits/large-requests-delay-clients.md)
 - [Long keys stopped a node at every start](bugs/limits/long-keys-crash-loop.md)
 - [Short invalid statements filled the heap for good](bugs/limits/parser-cache-leak.md)

@@ -85,6 +85,10 @@ sealed class WriteAttempt extends Attempt permits ClockCheckedWriteAttempt, Loca
             }
         } else if (progress == Status.SUCCEEDED) {
             quorumNanos = context.shard.getMonotonicNanos();
+            // The callback may start further writes, which would be refused while this attempt's bytes count.
+            if (write.writes.isRetainingTooMuch()) {
+                deactivate();
+            }
             write.succeed(WriteAcknowledgement.DURABLE, quorumNanos);
         }
     }

@@ -13,9 +13,12 @@ import dev.tutti.cluster.metadata.InternalTable;
 import dev.tutti.core.runtime.MessageType;
 import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.replication.DataNode;
+import dev.tutti.replication.NodeSettings;
 import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.replication.request.RequestSettings;
 import dev.tutti.simulator.Layouts;
 import dev.tutti.simulator.batch.BatchWorkload;
+import dev.tutti.simulator.cluster.ClusterLayout;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.simulator.statement.CqlClient;
@@ -90,6 +93,36 @@ class LoggedBatchTest {
         batches.waitForReplays();
 
         assertThat(batches.readValues(FIRST_TABLE, SECOND_TABLE)).containsExactly(1, 1);
+    }
+
+    @Test
+    void finishesABatchWhoseEntryExceedsTheLimitOnBytesInFlight() {
+        ClusterLayout base = Layouts.createFixedLayout(3, 3, SHORT_GRACE_SECONDS);
+        NodeSettings settings = base.settings();
+        RequestSettings limits = settings.request();
+        var request = new RequestSettings(
+                limits.timeout(), limits.minHedgeDelay(), limits.maxInFlightCount(), 100_000, limits.maxHintBytes());
+        var scenario = new Scenario(
+                1,
+                new ClusterLayout(
+                        3,
+                        3,
+                        1,
+                        3,
+                        SHORT_GRACE_SECONDS,
+                        base.maxDiskLatency(),
+                        new NodeSettings(
+                                settings.cluster(), settings.storageByRangeCount(), settings.convergence(), request)));
+        CqlClient client = scenario.connectClient(0);
+        scenario.executeStatement(client, "CREATE TABLE music.padded (k int PRIMARY KEY, padding text)");
+
+        scenario.executeStatement(
+                client,
+                "BEGIN BATCH UPDATE music.padded SET padding = '" + "x".repeat(40_000)
+                        + "' WHERE k IN (1, 2, 3) APPLY BATCH");
+
+        assertThat(scenario.executeStatement(client, "SELECT k FROM music.padded"))
+                .containsExactlyInAnyOrder(1, 2, 3);
     }
 
     @Test
