@@ -32,6 +32,30 @@ These were judged by reasoning, and only the last was built.
 - A write carries no priority to its replicas. They share one log, so delaying it there would gain nothing.
 - An aggregate or a filter may be unable to return a short page. Unless its role has the background priority, its listings stop yielding after 500 ms.
 
+## Result
+
+`bench/scan-interference` on a quiet machine of 32 cores: three nodes of four CPUs, each with 3.6 GB of data in 1,400 MiB, under 20,000 operations/s with uniform keys.
+Commits fa7ded05 and e32bdf7f ran alternately, twice each; other changes landed between them. Latencies are in ms, and are ranges over windows of 5 s.
+
+| | Before | After |
+|---|---|---|
+| Read p99, write p99 without a scan | 2.0 to 3.0, 3.0 to 4.1 | 2.2 to 2.4, 3.0 to 3.7 |
+| Read p99 in the window in which 64 threads start to scan | 135; 165 | 6.1; 7.5 |
+| In the next window | 61; 51 | 3.2; 3.5 |
+| In the three windows with a snapshot too, first run | 56, 92, 193 | 5.7, 30, 3.6 |
+| The same, second run | 96, 91, 50 | 5.3, 4.1, 2.9 |
+| Write p99 in those six windows | 34 to 61 | 4.2 to 6.7, and once 31 |
+| Read p50 beside the scan; it is 0.6 without | 12 to 23 | 0.65 to 0.81 |
+| `LIMIT 10` beside the scan, p50 | 77; 42 | 1.6; 2.0 |
+| That scan, million rows/s | 1.70; 1.92 | 0.71; 0.90 |
+| The scan of the idle cluster, million rows/s | 2.16; 2.44 | 2.20; 2.52 |
+
+No request failed, and no answer was wrong. **The target of under 1 ms more is missed:** the read p99 rose by 0.6 to 3.5 ms in most windows. The cause of the window of 30 ms was not found.
+The coordinator's and the replica's rule were not measured apart, nor was the snapshot alone.
+
+These causes of the rest are guesses. The share is at its maximum when a job starts, and needs a third of a second to fall. The scheduler allows a rise of 0.75 ms by design, and
+probes above that. The coordinator converts a listing of up to 1,024 rows on its loop. The scan's garbage makes collections more frequent.
+
 ## On shared processors
 
 `bench/scan-interference` ran with three nodes, both clients and the snapshot on the same three CPUs of a busy machine, 425 MB of data for each node in the page cache, and 2,000 operations/s.
