@@ -101,6 +101,17 @@ Saturation on the 20 GiB files was 102,000 operations/s at 102 µs, in a window 
 Cassandra 5.0.9 had 22 GB of fully compacted SSTables from `bench/cassandra/write-sstables`, the same limit of 2,000 MiB, and a heap of 900 MiB. With uniform keys it served 6,300 operations/s and made 3.55 disk
 reads per read. **The hypervisor withheld 41% of its processors' time in that run**, and its warm-up was only 50 s. So the run gives no ratio. Commit 052ba24f was not run on this data.
 
+## One larger node
+
+One node with one copy and four CPUs served 25,000 operations/s with uniform keys, on a machine that other work shared. Single runs, of different builds. A node of 60 GB was not run.
+
+| Data; limit | Indexes | Client port open after | Read p99; write p99, ms | Disk reads per read |
+|---|---|---|---|---|
+| 13 GB; 1,200 MiB | 101 MB | Not recorded | 1.2 to 2.2; 2.3 to 3.4 | 1.32 |
+| 35.6 GB; 3,300 MiB | 340 MB | 4.2 s, and 4.5 s while it was empty | 0.8 to 1.2; 1.8 to 2.5 | 1.32 |
+
+Without a warm-up, the larger node refused 8,400 requests in its first 10 s.
+
 ## A first series that mostly read from memory, commit fc0099c6
 
 The load had run without a limit, so its files stayed in the page cache, charged to no node. Only files that compaction had rewritten were read from the disk.
