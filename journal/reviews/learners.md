@@ -9,8 +9,8 @@ Reads during and after each run had to show every acknowledged write once, no re
 
 | Scenario | Result |
 |---|---|
-| A joiner and a replica are paused or killed after each of seven promotions. A keyspace is created meanwhile. Two runs | No wrong answer. The join ended |
-| The factor goes from 3 to 4, 2 and 3, with two nodes paused at promotions. Two runs | No wrong answer |
+| A joiner and a replica are paused or killed after each of seven promotions, and of ten in a run with the fix below. A keyspace is created meanwhile | No wrong answer. The join ended |
+| The factor goes from 3 to 4, 2 and 3, with two nodes paused at promotions | No wrong answer |
 | A promoted joiner and a replica die, and only one of eight kinds of statement runs | [Logged batches were refused](../bugs/membership/batch-skips-demotion.md). The other kinds had no failure |
 | Three joiners are paused, alone or with a replica, and then killed. Later a node is removed | No wrong answer. Requests failed only with the replica; see the open leads |
 | `cancel-move` of a promoted join, and three times of a promoted decommission | No wrong answer |
@@ -41,4 +41,6 @@ prolonged a joint phase to 20 s. Seed 72010251 was too slow to examine.
   Requests then fail if the move is joint, and `cancel-move` cannot work. Preferring nodes that have finished their join would avoid that. The cause was read from `AcceptorSelector`.
 - With learners, a factor that falls to 1 during a join leaves ONE as one of the former replicas until the promotion. No run checked reads at ONE.
 - After a pause of 2.5 s, conditional writes got an immediate `Overloaded` for about a second, with a message about an expired timeout.
+- The Python driver sometimes reported a closed connection just after a move had ended, without a restart. The cause is unknown.
+  That ended the run with ten promotions before its final reads.
 - Not run: partitions, an exclusion beside a dead learner, a joiner with a full disk, and an overload that causes demotions.
