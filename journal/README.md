@@ -119,6 +119,7 @@
 
 ## reviews
 
+- [Test of bucket snapshots and of restores by ingest](reviews/bucket-and-ingest-test.md)
 - [Test of the limits on clients' clocks and of statement attempts](reviews/client-clocks-test.md)
 - [A test of counters and lists](reviews/counters-test.md)
 - [Comparing CQL with Cassandra](reviews/cql-differential-test.md)
@@ -386,6 +387,7 @@
 - [A restore into a cluster that had been stopped lowered the timestamp floor](bugs/snapshots/restore-floor-lagging-clock.md)
 - [A hung backup mount stopped a node's reads](bugs/snapshots/restore-hung-mount.md)
 - [A restore accepted a file with another's content](bugs/snapshots/restore-misplaced-file.md)
+- [A restore from a bucket opened every file of a part for each batch](bugs/snapshots/restore-opens-all-files.md)
 - [A restore undid the drop of a column that was added again](bugs/snapshots/restore-readded-column.md)
 - [A restore into `system` left rows that could not be read or dropped](bugs/snapshots/restore-rename-system.md)
 - [A repeated restore left roles without their rights](bugs/snapshots/restore-roles-interrupted.md)

@@ -40,4 +40,4 @@ It has only 19 bytes in the snapshot, so a core restores 30 MB/s of such rows, a
 ## What remains
 
 - A batch's file is smaller than a quarter of a base file once the shard is large, so compaction rewrites it. Larger batches would join the base run at once.
-- Each batch opens all files of its part, at the coordinator and at each replica. In a distant bucket that is two requests per file.
+- Each batch opens [the files that overlap it](../bugs/snapshots/restore-opens-all-files.md), at the coordinator and at each replica. In a distant bucket that is two requests per file.

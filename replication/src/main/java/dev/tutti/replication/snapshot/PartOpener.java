@@ -28,7 +28,7 @@ public final class PartOpener {
         this.objectStores = objectStores;
     }
 
-    /** Runs operation on loop with the request's part, which is closed afterwards. */
+    /** Runs operation on loop with the files that the request needs of its part, which are closed afterwards. */
     <T> CompletableFuture<T> callWithPart(
             EventLoop loop, PartImportRequest request, Function<SavedViewReader, CompletableFuture<T>> operation) {
         var opening = loop.submitBlocking(WorkClass.BACKUP, () -> openPart(request));
@@ -52,7 +52,9 @@ public final class PartOpener {
             throw directory.createNotMountedError(partFile);
         }
         return new SavedViewReader(
-                source, directory.getFileDirectory(), directory.readPart(source, request.partName()));
+                source,
+                directory.getFileDirectory(),
+                directory.readPart(source, request.partName()).selectFiles(PartImport.createScan(request)));
     }
 
     /** Fails if readBytes stands still for timeoutSeconds. */

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -153,12 +154,26 @@ public record Manifest(
                     id, sizeBytes, discardSequence, blocks, runId, liveSpans, foreignRangeBits, version1Id);
         }
 
-        private FileEntry removeSpan(KeySpan removed) {
-            List<KeySpan> remaining = Objects.requireNonNullElse(liveSpans, List.of(KeySpan.ALL)).stream()
-                    .flatMap(span -> span.subtract(removed))
+        /** The spans may exceed the file's extent. */
+        public Stream<KeySpan> streamLiveSpans() {
+            return liveSpans == null ? Stream.of(KeySpan.ALL) : liveSpans.stream();
+        }
+
+        private List<KeySpan> intersectSpans(KeySpan extent) {
+            return streamLiveSpans()
+                    .map(extent::intersect)
+                    .filter(span -> !span.isEmpty())
                     .toList();
+        }
+
+        private FileEntry removeSpan(KeySpan removed) {
+            return withLiveSpans(
+                    streamLiveSpans().flatMap(span -> span.subtract(removed)).toList());
+        }
+
+        private FileEntry withLiveSpans(List<KeySpan> spans) {
             return new FileEntry(
-                    id, sizeBytes, discardSequence, damagedBlocks, runId, remaining, foreignRangeBits, version1Id);
+                    id, sizeBytes, discardSequence, damagedBlocks, runId, spans, foreignRangeBits, version1Id);
         }
     }
 
@@ -264,6 +279,13 @@ public record Manifest(
                 .toList());
     }
 
+    /** Limits each entry's spans to the extent of its file, so that a reader can skip the file without opening it. */
+    public Manifest limitSpans(LongFunction<KeySpan> getExtentById) {
+        return withFiles(files.stream()
+                .map(file -> file.withLiveSpans(file.intersectSpans(getExtentById.apply(file.id()))))
+                .toList());
+    }
+
     /** Makes the file a run by itself, so that files which overlap it may join its former run. */
     public Manifest removeFromRun(long fileId) {
         return withFiles(files.stream()
@@ -310,10 +332,7 @@ public record Manifest(
         return new LiveFile(
                 file,
                 entry.runId() == 0 ? entry.id() : entry.runId(),
-                Objects.requireNonNullElse(entry.liveSpans(), List.of(KeySpan.ALL)).stream()
-                        .map(file.getExtent()::intersect)
-                        .filter(span -> !span.isEmpty())
-                        .toList(),
+                entry.intersectSpans(file.getExtent()),
                 ownedRanges,
                 listDiscardsAfter(entry.discardSequence()).stream()
                         .filter(discard -> discard.affects(file))

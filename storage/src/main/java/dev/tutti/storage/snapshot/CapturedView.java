@@ -30,9 +30,10 @@ public record CapturedView(SavedView view, List<Path> paths) {
                 .map(LiveFile::file)
                 .collect(Collectors.toMap(SortedFile::getId, file -> file, (first, _) -> first));
         Manifest selected = manifest.removeFiles(manifest.files().stream()
-                .map(Manifest.FileEntry::id)
-                .filter(id -> !filesById.containsKey(id))
-                .collect(Collectors.toSet()));
+                        .map(Manifest.FileEntry::id)
+                        .filter(id -> !filesById.containsKey(id))
+                        .collect(Collectors.toSet()))
+                .limitSpans(id -> Objects.requireNonNull(filesById.get(id)).getExtent());
         List<Long> ids = selected.files().stream().map(Manifest.FileEntry::id).toList();
         List<String> names = selected.files().stream()
                 .map(entry -> {

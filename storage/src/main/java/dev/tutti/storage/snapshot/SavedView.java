@@ -5,20 +5,24 @@ import dev.tutti.core.bytes.FormatVersion;
 import dev.tutti.core.bytes.MalformedDataException;
 import dev.tutti.core.bytes.MirroredFormat;
 import dev.tutti.core.runtime.FileSystem;
+import dev.tutti.storage.ScanRequest;
 import dev.tutti.storage.StorageSettings;
 import dev.tutti.storage.catalog.Manifest;
 import dev.tutti.storage.file.BlockVerifier;
 import dev.tutti.storage.file.FileStore;
 import dev.tutti.storage.file.SortedFile;
+import dev.tutti.storage.rows.KeySelection;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.LongPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -95,6 +99,16 @@ public record SavedView(
                 .filter(index -> fileNames.indexOf(fileNames.get(index)) == index)
                 .mapToLong(this::getSizeBytes)
                 .sum();
+    }
+
+    /** Leaves out the files whose spans exclude all partitions of request. Does not block. */
+    public SavedView selectFiles(ScanRequest request) {
+        var selection = new KeySelection(request, manifest.layout().rangeCount());
+        Set<Long> ids = manifest.files().stream()
+                .filter(entry -> entry.streamLiveSpans().anyMatch(selection::overlaps))
+                .map(Manifest.FileEntry::id)
+                .collect(Collectors.toSet());
+        return selectFiles(ids::contains);
     }
 
     SavedView selectFiles(LongPredicate isSelectedId) {
