@@ -63,3 +63,7 @@ The copies agreed 13 and 20 s after the restart. So with their own processors th
 | 45% of the Zipf reads were not confirmed from memory, because their partitions had just been written | Busy | None. The second replica has most of those in its cache: the disk reads per read were 0.7 |
 | The status said that QUORUM was not served for 14% of the keys, while overloaded nodes only reported late | A wrong report | It now says that QUORUM depends on nodes that are not reporting |
 | A cluster that starts cold under its full load refuses requests for 40 s, while its code is compiled | Busy | None. Nodes warm up only briefly if no peer has load |
+
+## Run 2
+
+The question: with generators on machines of their own, do 150 nodes hold the rate through the outage, and has the long tail of the catch-up gone?
