@@ -173,7 +173,16 @@ restart. The figures for one hot listener and for idle cost at 150 nodes are fro
 
 ## Zolt's rate on 30 nodes of 8 cores, at about commit a8c94aa
 
-The figures are in [docs/scale.md](../../docs/scale.md#zolts-rate-on-8-core-nodes). The rate held through the rack's power loss, and the
+30 machines with an 8 GiB heap served 1.1 million operations/s from 15 sliced generators with Zipf keys, while a rack lost power for 100 s.
+No answer was wrong. **p99 misses its target**: the network's own round trip exceeds 5 ms under this load.
+
+| | Healthy | Rack down | Rack returning |
+|---|---|---|---|
+| Read p50; p99, median generator, ms | 23; 65 | 22; 60 to 67 | 26; 67 to 73 |
+| Cores per node: mean; busiest | 1.9; 2.5 | 2.2; 2.7 | 1.9 to 2.3; 2.7 |
+| Errors | 0 | 7,124 in flight at the dead rack, 1 timeout | 60 `Overloaded` |
+
+The rate held through the rack's power loss, and the
 latency was the network's: a bare TCP connect took 3 ms idle and 6 to 7 ms under the load, with a p99 of 18 ms, and a QUORUM request
 needs two round trips in a row through queues that carry its whole batch. Reads were as slow as writes, and the nodes used a quarter of
 their cores. The 5 ms limit cannot be met or refuted there, so 150 nodes were not run.

@@ -64,6 +64,40 @@ The copies agreed 13 and 20 s after the restart. So with their own processors th
 | The status said that QUORUM was not served for 14% of the keys, while overloaded nodes only reported late | A wrong report | It now says that QUORUM depends on nodes that are not reporting |
 | A cluster that starts cold under its full load refuses requests for 40 s, while its code is compiled | Busy | None. Nodes warm up only briefly if no peer has load |
 
-## Run 2
+## Run 2: commit eca45997, with separate generators
 
 The question: with generators on machines of their own, do 150 nodes hold the rate through the outage, and has the long tail of the catch-up gone?
+
+One run, with 50 further machines for the generators. The processors were newer, but the hypervisor withheld more: 0.9 cores of the median machine, and over 3 of a tenth of them.
+**So the two runs differ in code, clients and machines, and no gain can be assigned to one change.** No answer was wrong. The copies were judged by their watermarks, without `tutti verify`.
+
+| Phase | Limit | Half; 90%; last | Computing | Sending | Disk | Waiting | Why the last were last |
+|---|---|---|---|---|---|---|---|
+| A request, healthy | 21 ms | Typical 32 ms; slowest 1% 212 ms, beside a bare round trip's p99 of 117 ms | 33% | 17% | 17,000 reads/s of 0.6 ms | 33% idle, 12% stolen. Shards waited 0.9 cores for their own processors | Preemption caused 50% of the slow requests, and stolen time 13%. One disk took 12 ms for a read |
+| A request, rack down | 26 ms | Typical 330 ms; **23% fail or are not sent** | 38% | 18% | 22,000 reads/s of 0.7 ms | 30% idle, 11% stolen | Slow machines: see below |
+| The rack is known down; excluded | 1 s; 19 s | 9.0; 9.0; 9.2 s and 25; 25; 26 s | | | | For fixed timeouts | No tail |
+| Restart, until the admin port answers | 5 s | 7; 10; 13 s | | | | For processors | Three cores were stolen |
+| Restart, until the copies agree | 10 s | 14; 21; **88 s**. The last but one took 28 s | 49% | 9% | 3,100 reads/s | 24% idle, 15% stolen | The last lost 3.5 cores. One of its shards then received almost nothing for 45 s while the catch-up threads idled. The cause was not found; an overloaded source is the suspect |
+| Restart, until the client port is open | 10 s | 27; 29; 86 s | The warm-up and the compiler took 2.1 cores | | | For the warm-up's timeout, and the last for its catch-up | |
+
+The healthy cluster served 5.49 million operations/s at 72 µs each, which is about four times the 17.5 µs of the limit on these processors. Without the rack it served 4.25 million.
+
+Of the five restarted nodes that lost three cores or more, four caught up in 17 to 28 s. In run 1, the four such nodes took 73 to 118 s.
+
+### What stands in the way
+
+With a rack down, every request needs both survivors of its range. A range then runs at the speed of the slower one, and no hedge can help.
+
+| Survivors in the outage, by stolen cores | Stolen | Served/s, of 55,000 | Refused/s | Shards: running; waiting for a processor | Idle cores |
+|---|---|---|---|---|---|
+| First quarter | 0.2 | 48,000 | 10,000 | 2.8; 0.3 | 2.7 |
+| Second | 0.7 | 50,000 | 8,900 | 2.4; 0.9 | 2.4 |
+| Third | 1.3 | 45,000 | 11,000 | 2.2; 1.0 | 2.3 |
+| Last | 2.7 | 32,000 | 30,000 | 2.0; 0.9 | 1.4 |
+
+Twenty-one of the 50 generators kept 97,000 of their 110,000 operations/s or more, and the worst kept 20,000. Three things are left:
+
+- **Four shards cannot use eight cores.** Their threads ran or were runnable for 80% of the time, beside two idle cores. The count came from the small heap. A node with Zolt's memory has six.
+- **Fast machines refused requests too.** The refusals include drivers' retries from the slow partner. But requests that wait for one slow replica also count toward the coordinator's limit for all ranges.
+  A limit for each replica would separate the two. It was not tried.
+- **The network's own p99 is over 100 ms.** Only machines with a real network can judge the 5 ms at this size.
