@@ -42,6 +42,10 @@ The larger table of recent writes in ad4817d1 is the likely difference. The two 
 | The same | Zipf | 2.8, 4.1 | 19, 19; 3.9, 5.4 | 22, 20 | 6.2, 13 | 27 s |
 | The same, with `storage.min_sync_interval=200us` | Uniform | 2.5, 4.4 | 5.8, 8.1; 3.2, 4.5 | 31, 14 | 32, 12 | 28 s |
 | The same, with `-XX:ZTenuringThreshold=1` | Zipf | 7.2, 14 | 15, 17; 4.6, 6.5 | 24, 19 | 4.3, 11 | 28 s |
+| **5481d9dd**, which binds the loops and admits second misses; 20 GiB | Uniform | 18, 13 | 3.9, 6.2; 2.7, 4.3 | 2.8, 4.8 | 1.5, 2.7 | 27 s |
+
+The last run failed two windows of eight. The healthy one had a single second of 35 ms, in which two nodes were submitting reads; its other seconds had 2 to 4 ms. The other was that of the kill.
+Preemption of the loops was no longer among the main causes, and the returned node made no extra disk reads. Its cold start refused 27,100 requests. Other commits lie between, so no gain was measured by itself.
 
 The first two lines used the data above. The others had a heap of 1,400 MiB, six sessions, and files from `bench/load-files`. Those have three newer runs of edits, and cost 1.33 disk reads per
 uniform read instead of 1.10. Neither figure rose with a node down. A Zipf read took 0.5 to 0.6. More syncs lowered the median write by 0.35 ms, and neither option lowered the worst window.
@@ -78,10 +82,10 @@ A steady second has a p99 of 3 to 4 ms, healthy or not. A window fails when 1% o
 |---|---|---|---|
 | The first 2 s after the kill | 14 to 53 | Cold code in `ClientSocket`, the client's I/O threads, the collector | Open |
 | The next 8 s | 5 to 10; to 31 with Zipf keys | Queues and the collector | Open. It ends about when the node is known to be down, so attempts and hints for it are the suspects |
-| 6 to 11 s after the restart, on the survivors | 11 to 49 | Preemption, queues and the collector | The first pulls start then. [Binding the loops](../design/affinity.md#three-shard-threads-on-four-processors) is aimed at the preemption |
+| 6 to 11 s after the restart, on the survivors | 11 to 49 | Preemption, queues and the collector | The first pulls start then. [Binding the loops](../design/affinity.md#three-shard-threads-on-four-processors) removed it in one run with uniform keys. Zipf keys were not run again |
 | The returned node's first seconds | To 24 | It made 1.8 disk reads per read, probably to fill its empty partition cache | A shard with far more data than cache now admits only second misses |
 | Once on each survivor, in one catch-up | 79 and 90 | All loops were suspended | Cause not found |
-| Twice on all nodes at once | 44 and 53 | Submitting reads took the time | Probably the host's disk |
+| Three times, on several nodes at once | 35 to 53 | Submitting reads took the time | Probably the host's disk |
 
 With Zipf keys a survivor's shards spent about 80% of their time in tasks at commit 025f27da, so every extra cost becomes a queue. A sixth of the time had a young collection running, on the one processor that the loops leave.
 
