@@ -27,6 +27,10 @@ public abstract class Attempt extends QuorumTracker implements ReplicaResponder 
 
     private long id;
     private boolean isActive;
+
+    /** Whether the local replica has answered, and the answer was held for a check of the clock. */
+    protected boolean hasUncheckedLocalAnswer;
+
     private int refusingSlot;
     private ReplicaStatus refusal = ReplicaStatus.UNREACHABLE;
 
@@ -138,6 +142,7 @@ public abstract class Attempt extends QuorumTracker implements ReplicaResponder 
         }
         // No other replica has to answer, so none would reveal that the request's time is wrong.
         RequestFailure unconfirmedFailure = request.describeUnconfirmedClock();
+        hasUncheckedLocalAnswer = true;
         context.pauseGuard.checkLocalAnswer(request.wallOriginMicros, unconfirmedFailure != null, verdict -> {
             if (verdict == PauseGuard.Verdict.BEHIND) {
                 failForUntrustedClock();

@@ -150,7 +150,7 @@ abstract class ReadAttempt extends Attempt {
 
     @Override
     protected final void hedge(boolean isOverdue) {
-        if (read.isPaced() && !isOverdue) {
+        if (read.isPaced() && !isOverdue && !hasUncheckedLocalAnswer) {
             return;
         }
         long nowNanos = context.shard.getMonotonicNanos();
