@@ -25,6 +25,7 @@ import dev.tutti.simulator.scenario.transaction.PaxosScenario.Kind;
 import dev.tutti.simulator.statement.CqlClient;
 import dev.tutti.simulator.statement.CqlResponse;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -106,16 +107,23 @@ class ForwardedStatementTest {
     void executesNoStatementWhoseDeadlinePassedDuringAPauseOfTheCoordinator() {
         CqlClient client = paxos.connect(second);
         paxos.simulation.await(client.getLogin());
-        second.getProcess().pause();
-        var append = client.execute(ConsistencyLevel.QUORUM, APPEND);
-        paxos.simulation.runFor(PaxosScenario.TIMEOUT.plusSeconds(2));
-        assertThat(paxos.read(third)).isEmpty();
+        var errors = new ArrayList<ErrorCode>();
+        // Whether the resumed node already refuses the statement for its unconfirmed clock depends on the phase of
+        // gossip.
+        for (int pauseIndex = 0; pauseIndex < 10; pauseIndex++) {
+            second.getProcess().pause();
+            var append = client.execute(ConsistencyLevel.QUORUM, APPEND);
+            paxos.simulation.runFor(PaxosScenario.TIMEOUT.plusSeconds(2));
+            assertThat(paxos.read(third)).isEmpty();
 
-        second.getProcess().resume();
+            second.getProcess().resume();
 
-        assertThat(paxos.simulation.await(append).error()).isEqualTo(ErrorCode.OVERLOADED);
-        assertThat(paxos.read(third)).isEmpty();
-        paxos.simulation.runFor(Duration.ofSeconds(2));
+            errors.add(paxos.simulation.await(append).error());
+            assertThat(paxos.read(third)).isEmpty();
+            paxos.simulation.runFor(Duration.ofMillis(2_000 + 23 * pauseIndex));
+        }
+
+        assertThat(errors).contains(ErrorCode.OVERLOADED).isSubsetOf(ErrorCode.OVERLOADED, ErrorCode.IS_BOOTSTRAPPING);
         assertThat(paxos.isApplied(paxos.start(second, APPEND))).isTrue();
     }
 
