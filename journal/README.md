@@ -165,6 +165,7 @@
 - [A restarted peer did not reveal a pause](bugs/clocks/restarted-peer-hides-pause.md)
 - [A resumed node evaluates now() by its old time](bugs/clocks/resumed-node-uses-old-now.md)
 - [A resumed machine answered by its old time until a peer's first gossip](bugs/clocks/resumed-vm-before-first-message.md)
+- [A sampled read reported an expired value as lost](bugs/clocks/sample-reports-expired-value.md)
 - [A second pause hid the one during which a TRUNCATE had arrived](bugs/clocks/second-stall-hides-first.md)
 - [A SERIAL read missed a lease after a jump of both clocks](bugs/clocks/serial-read-after-clock-jump.md)
 - [After all clocks were slewed ahead and corrected, short grace periods refused writes for minutes](bugs/clocks/shared-drift-refuses-writes.md)

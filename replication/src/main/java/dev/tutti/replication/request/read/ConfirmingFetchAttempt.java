@@ -192,6 +192,7 @@ final class ConfirmingFetchAttempt extends FetchAttempt {
     /** Replicas purge dead atoms at different times, which can also change where a work limit ends their answers. */
     private boolean differInLiveAtoms(ReadResult first, ReadResult second) {
         return !first.hasSameContent(second)
+                && !(read.mayHaveExpiredValue(first) || read.mayHaveExpiredValue(second))
                 && (Arrays.equals(first.boundary(), second.boundary())
                         || !(first.isAtWorkLimit() || second.isAtWorkLimit()))
                 && !Arrays.equals(selectLiveAtoms(first), selectLiveAtoms(second));

@@ -299,6 +299,16 @@ final class ReadRequest extends CoordinatedRequest<ReadResult> {
                         .anyMatch(partition -> hasFutureExpiry(partition.result()));
     }
 
+    /**
+     * Returns whether result has a value that is live at the command's time, but may have expired by a replica's clock, so
+     * that its compaction may have dropped it. Under an {@link ExpiryGuard}, the command's time can be minutes in the past.
+     */
+    boolean mayHaveExpiredValue(ReadResult result) {
+        long maxPeerWallMicros = context.pauseGuard.computeMaxPeerWallMicros(wallOriginMicros);
+        return ExpiryGuard.hasExpiryBetween(
+                result, command.nowSeconds(), TimeUnit.MICROSECONDS.toSeconds(maxPeerWallMicros));
+    }
+
     private boolean hasFutureExpiry(@Nullable ReadResult result) {
         return result != null && ExpiryGuard.hasExpiryBetween(result, command.nowSeconds(), Long.MAX_VALUE);
     }

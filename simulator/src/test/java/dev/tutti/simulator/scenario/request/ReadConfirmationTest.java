@@ -18,6 +18,7 @@ import dev.tutti.replication.request.RequestStatistics;
 import dev.tutti.simulator.Layouts;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.model.Atom;
+import dev.tutti.simulator.model.Cell;
 import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.simulator.workload.Client;
 import dev.tutti.testkit.simulation.SimulatedDisk;
@@ -321,6 +322,25 @@ class ReadConfirmationTest {
         assertThat(getStatistics(scenario.getNode(0)).sampleMismatchCount()).isZero();
     }
 
+    /** A coordinator with an uncertain clock reads at the earliest possible time, at which the value is still live. */
+    @Test
+    void sampleIgnoresExpiredValueThatOneReplicaHasCompacted() {
+        long writeSeconds = TimeUnit.MICROSECONDS.toSeconds(scenario.getTimestamp());
+        var cell = new Cell(1, Cell.FIRST_COLUMN, Cell.NO_PATH);
+        scenario.writeToAll(
+                key, scenario.createValue(0, 1), Atom.ofValue(cell, scenario.getTimestamp(), writeSeconds + 2, 2));
+        scenario.simulation.runFor(REPAIR_TIME);
+        scenario.passGrace();
+        scenario.compact(scenario.getNode(0));
+        IntStream.range(1, SAMPLE_INTERVAL).forEach(_ -> readUnchecked(key));
+
+        var _ = readUnchecked(key, writeSeconds);
+
+        assertThat(countOutcome(scenario.getNode(0), ConfirmationOutcome.SAMPLED))
+                .isOne();
+        assertThat(getStatistics(scenario.getNode(0)).sampleMismatchCount()).isZero();
+    }
+
     private void formCluster(int nodeCount, int factor) {
         scenario = new Scenario(1, nodeCount, factor);
         key = scenario.createKey(0);
@@ -339,8 +359,11 @@ class ReadConfirmationTest {
 
     /** Reads through the first node, past the history. */
     private ReadResult readUnchecked(PartitionKey readKey) {
-        var command = new ReadCommand(
-                readKey, List.of(RowSlice.ALL), false, 100, TimeUnit.MICROSECONDS.toSeconds(scenario.getTimestamp()));
+        return readUnchecked(readKey, TimeUnit.MICROSECONDS.toSeconds(scenario.getTimestamp()));
+    }
+
+    private ReadResult readUnchecked(PartitionKey readKey, long nowSeconds) {
+        var command = new ReadCommand(readKey, List.of(RowSlice.ALL), false, 100, nowSeconds);
         return (ReadResult) scenario.<ReadResult>callDataService(
                 scenario.getNode(0), (service, callback) -> service.read(command, QUORUM, callback));
     }
