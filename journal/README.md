@@ -329,7 +329,9 @@
 ## bugs/replication
 
 - [A backdated batch stayed partial after a short outage](bugs/replication/backdated-batch-abandoned.md)
+- [Repeated pulls of one backlog exceed the simulator's limit](bugs/replication/backlog-pulls-exceed-deadline.md)
 - [Recent differences starved a range's backlog](bugs/replication/backlog-starved-by-recent-pulls.md)
+- [Replays of a large backlog of batches overload the replicas](bugs/replication/batch-replays-overload-replicas.md)
 - [Damage after a cancelled move left half of a write](bugs/replication/cancelled-source-tears-write.md)
 - [A catch-up over many deleted rows never ended](bugs/replication/catch-up-over-deleted-rows.md)
 - [Deleted rows of a cached wide partition returned after a purge](bugs/replication/deleted-rows-return.md)
