@@ -173,6 +173,7 @@
 - [Slow round trips confirmed no clock](bugs/clocks/slow-round-trips-confirm-no-clock.md)
 - [Old measurements confirmed a drifting clock](bugs/clocks/stale-clock-samples.md)
 - [A statement acted on a clock reading that no peer confirmed](bugs/clocks/statement-uses-unconfirmed-time.md)
+- [The checker counted an expiry time that was never sent](bugs/clocks/superseded-expiry-false-violation.md)
 - [A table that was created while all clocks were ahead purged nothing](bugs/clocks/table-created-clocks-ahead.md)
 - [One node that missed import_mode ended the import on all replicas](bugs/clocks/timestamp-floor-spreads.md)
 - [A timestamp from a fast client, or from clocks that are all fast, outranks later writes](bugs/clocks/undetectable-clock-errors.md)

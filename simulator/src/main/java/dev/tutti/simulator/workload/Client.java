@@ -301,9 +301,11 @@ public final class Client {
                 });
     }
 
+    /** Counts only the atoms that are sent: encoding omits one that another atom of the same row supersedes. */
     private boolean hasEarlyExpiry(List<Atom> atoms, long errorMicros) {
         return errorMicros < -MAX_EXPIRY_LAG_FACTOR * getMaxOffsetMicros()
-                && atoms.stream().anyMatch(atom -> atom.expirySeconds() != Atoms.NO_EXPIRY);
+                && RowCodec.decodeLiveAtoms(RowCodec.encodeAtoms(atoms), /* nowSeconds= */ 0).stream()
+                        .anyMatch(atom -> atom.expirySeconds() != Atoms.NO_EXPIRY);
     }
 
     private long getMaxOffsetMicros() {

@@ -13,6 +13,7 @@ import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.model.Atom;
 import dev.tutti.simulator.model.Cell;
 import dev.tutti.simulator.model.Operation.Outcome;
+import dev.tutti.simulator.model.RowCodec;
 import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.testkit.simulation.SimulatedNetwork.Message;
 import java.time.Duration;
@@ -98,6 +99,28 @@ class ReplicaClockCheckTest {
         assertThat(writeExpiringValue(scenario, QUORUM)).isNotEqualTo(Outcome.ACKNOWLEDGED);
 
         requireNoCopy(scenario);
+    }
+
+    /** The row tombstone removes the expiring value from the mutation, which then needs no clock check. */
+    @Test
+    void mayStoreWriteOfResumedCoordinatorThatDeletesItsOnlyExpiringValue() {
+        pauseCoordinatorWithClocks(scenario, List.of());
+        PartitionKey key = scenario.createKey(0);
+        long timestamp = scenario.getTimestamp();
+        long expirySeconds = TimeUnit.MICROSECONDS.toSeconds(timestamp) + 3_600;
+        Atom rowTombstone = Atom.ofRowTombstone(0, 0, timestamp);
+        Atom expiringValue = Atom.ofValue(new Cell(0, Cell.FIRST_COLUMN, Cell.NO_PATH), timestamp, expirySeconds, 1);
+        assertThat(RowCodec.encodeAtoms(List.of(rowTombstone, expiringValue)))
+                .isEqualTo(RowCodec.encodeAtoms(List.of(rowTombstone)));
+
+        Outcome outcome = scenario.write(
+                scenario.getNode(0), QUORUM, key, rowTombstone, expiringValue, scenario.createValue(1, 2));
+
+        assertThat(outcome).isNotEqualTo(Outcome.REFUSED);
+        scenario.simulation.getNetwork().setDropFilter(_ -> false);
+        scenario.getNode(0).getMachine().getClock().setOffsetMicros(0);
+        scenario.simulation.runFor(Duration.ofSeconds(25));
+        assertThat(scenario.readAtAll(key)).containsExactly(2);
     }
 
     @Test
