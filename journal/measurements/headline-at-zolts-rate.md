@@ -28,3 +28,18 @@ Single runs at saturation on 3 × 2 cores, after 40 s of warm-up.
 
 Two bursts of 10,000 TLS logins took 5.6 and 5.2 s without an error, beside 30,000 operations/s. Of 31 one-second windows, three had a
 p99 above 5 ms: 5.1, 6.0 and 8.1 ms.
+
+## Repeated on commit 43e0032d
+
+The same command passed with the seeds 811, 812 and 813. [The manual](../../docs/performance.md#the-headline) has the figures. The worst write p99 of the outage fell from between 4.2 and 4.6 ms to between 2.8 and 3.1 ms.
+The two builds did not alternate, and many changes lie between them, among them the binding of busy shard threads and huge pages.
+
+The transactions ran once each in the same sitting. Their warm-ups had errors whose causes were not examined:
+
+| Run | `Overloaded` | `WriteTimeout` |
+|---|---|---|
+| Conditional updates at 20,000/s | 5,444 | 0 |
+| Counters at 60,000/s | 18,985 | 1,688 |
+| Conditional updates on one key, in seconds 10 to 20 | 5,695 | 7 |
+
+The first two met cold nodes at a fixed rate. The third had only 32 requests in flight, so a cold start does not explain it.
