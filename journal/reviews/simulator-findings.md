@@ -232,3 +232,8 @@ and thousands of rows. A pull then moves 60 rows a second, and a ring change nee
 | Go on only while pages are transferred, for at most one disk access per page of a node's data | Chosen. A stall still fails at three minutes, and an endless repetition at the bound |
 
 The first version also counted the digests that every round sends, so a stall failed only at the bound. `ProgressDeadlineTest` now covers both cases.
+
+A sweep of 20,000 seeds from 72000000 on ran across the commits from ca92202b to 382ff033. It reported three wrong answers. One was [a false alert](../bugs/clocks/sample-reports-expired-value.md).
+The seeds 72301684 and 72303124 met [one fault of the checker](../bugs/clocks/superseded-expiry-false-violation.md), and pass with its fix.
+
+Five of the last 5,000 seeds still missed the limit of a recovery. Three of them were not examined, and report that the ring is changing: 72302881 and, with `OLD_DISKS`, 72203124 on commit 43e0032d, and 72204533 with `OLD_DISKS` on 382ff033.
