@@ -1,6 +1,6 @@
 # Build from the repository's root: docker build -f packaging/Dockerfile -t tutti .
 # The nodes of a new cluster wait for one 'docker exec CONTAINER tutti found', with its --host and --credentials.
-# Run with --stop-timeout 90, and limit its processors as docs/operations.md describes. An image can set neither.
+# Run with --stop-timeout 90, and limit its processors as docs/operate/install.md describes. An image can set neither.
 FROM maven:3-eclipse-temurin-25 AS build
 COPY . /source
 RUN cd /source && mkdir /opt/tutti && tar -xzf "$(packaging/build-archive)" -C /opt/tutti --strip-components=1

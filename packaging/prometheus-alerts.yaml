@@ -1,4 +1,4 @@
-# Example Prometheus rules. docs/runbook.md says what to do about each failure.
+# Example Prometheus rules. docs/operate/runbook/README.md says what to do about each failure.
 # A range spans at least five minutes, because rate() needs two samples and Prometheus scrapes once a minute by default.
 groups:
   - name: tutti

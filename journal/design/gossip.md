@@ -52,4 +52,4 @@ it outvoted healthy nodes, which stopped coordinating. Review found it, and
 | rack without power known down everywhere | 11.9 s | 11.8 s |
 | returned rack known up everywhere | 0.2 s | 0.2 s |
 
-The simulator charges nothing for CPU or connection setup; [docs/scale.md](../../docs/scale.md) has real machines.
+The simulator charges nothing for CPU or connection setup; [docs/internals/scale.md](../../docs/internals/scale.md) has real machines.

@@ -53,7 +53,7 @@ Two things are needed beyond merging the peers' votes:
 
 With three acceptors, one down and one restarted, a rollback cannot be told from a plain restart. Refusing forever
 would turn two routine events into an operator's job, so a running peer may vouch, but only after 60 s and only when a
-proposal is waiting. docs/cluster.md states the assumption that this leaves.
+proposal is waiting. docs/internals/metadata.md states the assumption that this leaves.
 
 ## Can the tests fail?
 

@@ -59,7 +59,7 @@ gives the permission at once if the live replicas are no quorum without this one
   ran into that, because it rebooted the next node before an acceptor without ranges voted again. It now requires that vote too.
 - A reboot in the first 25 s of an outage still waits for the absent node.
 - A replica that was rebuilt during the exclusion supplies no snapshot, so a second replacement waits.
-- A marker that is restored with its disk, or a timed proof, can cover a peer wrongly. The [guarantees](../../docs/guarantees.md#old-disks) exclude both, and now say that the effect lasts until the excluded node returns.
+- A marker that is restored with its disk, or a timed proof, can cover a peer wrongly. The [guarantees](../../docs/reference/guarantees.md#old-disks) exclude both, and now say that the effect lasts until the excluded node returns.
 
 ## Measurements
 

@@ -65,7 +65,7 @@ made it worse, at 29,000 requests.
 |---|---|---|
 | 200 requests a second or more | After the catch-up, until the compiler goes idle | At `warm_up_timeout`; below 10,000 a second sooner, down to 40% of it |
 | A new node, under any load | The same, at a low priority | At `warm_up_timeout` |
-| Less load, on [reserved processors](../../docs/configuration.md#processors) | Only the failure, the return and the join | 40% of `warm_up_timeout` after the warm-up began |
+| Less load, on [reserved processors](../../docs/reference/configuration.md#processors) | Only the failure, the return and the join | 40% of `warm_up_timeout` after the warm-up began |
 | Less load otherwise; a restart while no other node serves; one processor | None | |
 
 ## Eight processors

@@ -1,6 +1,6 @@
 # Runs of catch-up, repair and fills
 
-The full account of the runs that [the manual](../../docs/catch-up.md) summarizes. Most are of commit 1441405 or shortly before.
+The full account of the runs that [the manual](../../docs/internals/catch-up.md) summarizes. Most are of commit 1441405 or shortly before.
 
 Unless stated, three nodes have two virtual CPUs (AMD EPYC) each and share one disk, rows have about 70 bytes, and each line
 is one run. A *busy* host ran other work that often put the healthy p99 above 5 ms, so its latencies are no test of that
@@ -12,7 +12,7 @@ taskset -c 6-15 tutti cluster bench --cpus 0-1:2-3:4-5 --heap-size 3g -- ARGUMEN
 
 ## Outages
 
-![p99 and backlog over time, on the busy host](../../docs/catch-up.svg)
+![p99 and backlog over time, on the busy host](../../docs/internals/catch-up.svg)
 
 `bench/plot_catch_up.py` draws this from `--json` reports. Tutti's backlog is the rows still to be received, and Cassandra's
 the size of its hint files.
@@ -107,7 +107,7 @@ cover more, and still exceed 1 ms. These are their processor times on the first 
 
 Apache Cassandra 5.0.9 ran the same scenarios on the busy host, on three nodes of two CPUs with the settings of the
 [reference](cassandra-reference.md), 128 request threads and hint files of 2 MiB. The live rate was 4,000
-operations/s, and the healthy p99 13 to 112 ms. Shell commands [controlled the cluster](../../docs/benchmarking.md#fault-scenarios).
+operations/s, and the healthy p99 13 to 112 ms. Shell commands [controlled the cluster](../../docs/internals/benchmarking.md#fault-scenarios).
 It counted as converged when its hint files were gone or `nodetool repair --full` had returned; its copies were not compared.
 
 | Scenario | Throttles | Converged after the restart command | After the port opened | p99 by window, ms |

@@ -2,7 +2,7 @@
 
 ## Speed
 
-b18cc03 and 61a81f0f ran the `zolt` workload alternately, three times each, on 3 × 8 cores of one 32-vCPU AMD EPYC virtual machine, by the [method](../../docs/performance.md#method) of the
+b18cc03 and 61a81f0f ran the `zolt` workload alternately, three times each, on 3 × 8 cores of one 32-vCPU AMD EPYC virtual machine, by the [method](../../docs/internals/performance.md#method) of the
 other figures. Each commit ran its own client. No run gave an error or a wrong answer.
 
 | Run | Commit | Saturation, operations/s | Server CPU, µs | Steal | At 110,000/s: read p99, ms | Write p99, ms | Server CPU, µs |

@@ -1,6 +1,6 @@
 # Final measurements
 
-Every run behind [the performance figures](../../docs/performance.md), which has the commands. Each sitting is a fresh
+Every run behind [the performance figures](../../docs/internals/performance.md), which has the commands. Each sitting is a fresh
 32-vCPU AMD EPYC virtual machine. No run gave a wrong answer, and every headline run ended with identical copies.
 
 ## Machine A, commit e86d9d13

@@ -1,6 +1,6 @@
 # What broke at 30, 150 and 1,000 nodes
 
-The method and the current figures are in [docs/scale.md](../../docs/scale.md). All runs used separate one-core virtual
+The method and the current figures are in [docs/internals/scale.md](../../docs/internals/scale.md). All runs used separate one-core virtual
 machines with a tunnelled network. Each figure is from one run.
 
 ## Run 1: 30 and 150 nodes side by side, commit d93cee7
@@ -199,7 +199,7 @@ their cores. The 5 ms limit cannot be met or refuted there, so 150 nodes were no
   and 80 more reached the driver's timeout. When the rack returns, no QUORUM request fails, and the survivors' mean socket count
   returns to its earlier level.
 - **Partition.** Requests that a driver sends across the partition wait for its own timeout. Both sides serve ONE. The
-  isolated rack times QUORUM out for [about two seconds](../../docs/cluster.md#liveness), and then answers `Unavailable`. At 1,000
+  isolated rack times QUORUM out for [about two seconds](../../docs/internals/metadata.md#liveness), and then answers `Unavailable`. At 1,000
   nodes the partition took over 20 s to reach all machines; clients could still reach the isolated nodes then, and got
   33,500 timeouts. The other racks counted 111 timeouts, which include the recorder's requests at ALL.
 

@@ -211,7 +211,7 @@ unmapped its memory, so only a smaller heap or huge pages could shorten it. Neit
 
 ## The figures of release 0.1.0, commit 1441405
 
-They stood in `docs/performance.md`, for three 2-core nodes unless stated.
+They stood in `docs/internals/performance.md`, for three 2-core nodes unless stated.
 
 ### Saturation
 
@@ -260,7 +260,7 @@ The highest rate that has passed is 85,000 operations/s, but **no rate passes re
 on the rate, and a slower catch-up does not cure it. After the warm-up phase, in which the cold nodes refuse requests from 85,000 a second, the only errors were 18 to 42
 requests in flight at the killed node. At 85,000, the write p99.9 of each phase was at most 9.7 ms.
 Convergence is first checked when the restarted node's client port opens, so the times are those of the restart, which
-**misses its target of 10 s** because of the [warm-up](../../docs/configuration.md#warm-up).
+**misses its target of 10 s** because of the [warm-up](../../docs/reference/configuration.md#warm-up).
 
 From about 120,000 operations/s the two survivors' loops are nearly full, and the outage itself exceeds 5 ms.
 [The journal](outage-latency.md) has the analysis.

@@ -30,7 +30,7 @@ are copies, and the first loads from a row list, which miss the cache. A `zolt` 
 
 ## The roofline
 
-| Part of a `zolt` operation | Count | Cost, from [the probe](../../docs/performance.md#the-floor) | µs |
+| Part of a `zolt` operation | Count | Cost, from [the probe](../../docs/internals/performance.md#the-floor) | µs |
 |---|---|---|---|
 | A request and its response, in batches of 64 | 3.54 | 0.6 | 2.1 |
 | A sync, shared by 32 writes | 0.81 | 1.9 | 1.5 |

@@ -133,4 +133,4 @@ serves `zolt` too, but large values and concurrent scans slow it severely.
 | Node, killed at saturation | Log replayed | Client port open |
 |---|---|---|
 | Alone, with 95 MB in its memtables | 2.2 s | 4.4 s |
-| One of three, with 17 MB, on oversubscribed processors | 1 s | 20 s, of which 12 s were the [warm-up](../../docs/configuration.md#warm-up) |
+| One of three, with 17 MB, on oversubscribed processors | 1 s | 20 s, of which 12 s were the [warm-up](../../docs/reference/configuration.md#warm-up) |

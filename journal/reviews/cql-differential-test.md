@@ -25,7 +25,7 @@ design and at first kept out of the generator; see [the execution entry](../desi
 ## What it found in Cassandra
 
 Each was first suspected to be Tutti's fault. The clearest case: `c0 IN (-1, -1) AND (c1, c2) > (...) AND (c1) <= (...)`
-returned two rows where `c0 = -1` with the same bounds returned four. Tutti does not copy these; `docs/cql.md` lists
+returned two rows where `c0 = -1` with the same bounds returned four. Tutti does not copy these; `docs/reference/cql.md` lists
 them, and the generator avoids them or the comparison skips them. About 0.4% of statements are skipped, for example
 because Cassandra answers with an internal error.
 
@@ -58,7 +58,7 @@ A second reading, by a model that had not written the test, went through every s
 | Cassandra answers with an internal error | The same outcome stood for "no node answered", so a run against a dead Cassandra skipped everything and passed. A run now fails above 2% skips; the rate is 0.1% to 0.2% |
 | Validity differs with an empty `IN`, or with an empty key beside contradictory bounds | Such a statement selects nothing, so the stores cannot diverge. Documented |
 | Bound collections are sorted with Tutti's own code first | Literals are not, so a wrong order would still differ from Cassandra's |
-| The generator's five avoided cases | Each is narrow and has a row in `docs/cql.md` |
+| The generator's five avoided cases | Each is narrow and has a row in `docs/reference/cql.md` |
 
 No exclusion hid a difference. Two gaps are in the generator: no TTL ever expires, and with default settings all data stays
 in one memtable, with at most one partition per range. The second is closed by starting Tutti with tiny limits.

@@ -489,7 +489,7 @@ more than they did, each after a change of design:
 
 | Check | Change | Why it stands |
 |---|---|---|
-| The simulator's `Supervisor` | Also restarts a removed node whose known peers have all left | No address could tell that node of its removal, and [the cluster](../../docs/cluster.md) documents the restart. Only `no progress` is affected |
+| The simulator's `Supervisor` | Also restarts a removed node whose known peers have all left | No address could tell that node of its removal, and [the cluster](../../docs/internals/metadata.md) documents the restart. Only `no progress` is affected |
 | `PacedSchedulerTest` | Allows 1.5 times the minimum share, where it allowed 1.05 | Requests in the test are now slow only above that share, so the controller oscillates around it |
 | `ConfigurationTest` | The heap bound omits the index cache | It now takes its memory from the partition cache, which the test asserts is larger |
 | Storage's `ModelRun` | A listing may omit a partition that holds only purgeable data | It is now compared with the model, rows included, where it was compared with the engine's own scan |

@@ -30,7 +30,7 @@ This covers the history up to d7a4575. Commits that only add tests are not liste
 |---|---|---|
 | 46af743 | `ConvergenceTest` pauses a node where it killed it | Stricter. The old expectation of a difference after a restart was wrong, because a restart repairs. The kill is kept as a second phase |
 | 39df7d1 | `DriverTest` raised the timeout of schema statements from 2 s to a minute | **Weaker; restored.** The timeout had a real cause ([integration-tests.md](integration-tests.md)). With stock settings these statements take 1.1 to 1.4 s on a busy machine, of which 1 s is the driver's own delay |
-| 777410e | `DriverTest` checks routing for a new replication factor in a new session | **Weaker; partly restored.** The open session must again match the placement at factor 3. That it keeps old tokens for a new factor is a limit of the product, stated in `docs/cql.md`. Placement that ignored which factors are in use would remove it for factors 1 and 2, at the cost of more tokens (15 instead of 9 on three nodes) |
+| 777410e | `DriverTest` checks routing for a new replication factor in a new session | **Weaker; partly restored.** The open session must again match the placement at factor 3. That it keeps old tokens for a new factor is a limit of the product, stated in `docs/reference/cql.md`. Placement that ignored which factors are in use would remove it for factors 1 and 2, at the cost of more tokens (15 instead of 9 on three nodes) |
 | 0b3d350 | `ScaleTest` also waits for joiners to get ranges | Stricter: one more condition within the same minute |
 | 0b3d350 | `fencesAcceptorWhileProposerMayStillCountItsForgottenVote` | Only its final form was committed, so it was judged by mutation: without the acceptor's recovery delay it fails, with two contents for one epoch |
 | 1c5ccc0, c80159a, 1082b82 | Waits tell an admitted joiner from one with ranges | As strict. Faults would otherwise have preceded the move |
@@ -129,7 +129,7 @@ outlived the least grace period of 30 s; the fixture has 1 s.
 
 A model that wrote none of the code read the `protocol` and `connection` packages of `cql` (the frames, requests and
 events), the result and prepared metadata, the error bodies and the encodings of user-defined types against Cassandra's
-`native_protocol_v4.spec`. It ran nothing, and found no wrong layout. The deviations are in [CQL](../../docs/cql.md#differences-from-the-protocol-specification),
+`native_protocol_v4.spec`. It ran nothing, and found no wrong layout. The deviations are in [CQL](../../docs/reference/cql.md#differences-from-the-protocol-specification),
 except two that accept invalid requests: a BATCH may set the flags of a QUERY, and a stream id may be negative.
 
 | Check | Finding | Outcome |

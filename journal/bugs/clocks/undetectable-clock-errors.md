@@ -1,6 +1,6 @@
 # A timestamp from a fast client, or from clocks that are all fast, outranks later writes
 
-**Found by** a model-run review of the documented limits. Fixed for clients beyond two limits. No design can fix the rest, which docs/guarantees.md states.
+**Found by** a model-run review of the documented limits. Fixed for clients beyond two limits. No design can fix the rest, which docs/reference/guarantees.md states.
 
 **How it shows.** A write gets a timestamp two minutes ahead, from its client or from nodes whose clocks have all been ahead for 20 s. Later writes of the cell
 are acknowledged and lose for two minutes. While all clocks are ahead, reads also expire values early.

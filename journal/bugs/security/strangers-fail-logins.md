@@ -23,4 +23,4 @@ login. A lockout was rejected, since it lets a stranger keep a role out for good
 **Cost.** Up to 2 KiB outside the memory budget for each connection that has not logged in, a second hashing thread, and about 2 MB for the refusals.
 
 **Tests.** `HashQueueTest`, `PasswordAuthenticatorTest`, `FramingTest.acceptsASplitStartupWhileOthersExhaustTheLoginBudget` and `ClientListenerTest.replacesTheOldestConnectionWithoutLoginAtTheLimit`;
-`OpenFileLimitTest`. `PasswordAuthenticatorTest.admitsRetryOfLoginBesideGuessesAtItsRoleFromItsAddress` asserts what can be promised for the remaining case, which docs/security.md states.
+`OpenFileLimitTest`. `PasswordAuthenticatorTest.admitsRetryOfLoginBesideGuessesAtItsRoleFromItsAddress` asserts what can be promised for the remaining case, which docs/operate/secure.md states.

@@ -19,7 +19,7 @@ Keeping the truncated rows to recognize their repeats would refuse a second impo
 
 **What this fix left, and was thought to be unfixable.** A delayed write without a default timestamp, or with the first of its connection, has the same bytes and time of arrival as a prompt one from a client whose clock is slow by that delay.
 A write that the application sends again is a new write. A delay under 1 s is left alone by choice: it is usual under load, and refusing it would fail ordinary writes beside a truncation.
-In each case that attempt had no answer when the truncation began, and a write with an unknown outcome [may take effect later](../../../docs/guarantees.md).
+In each case that attempt had no answer when the truncation began, and a write with an unknown outcome [may take effect later](../../../docs/reference/guarantees.md).
 
 **Closed** by [ordering statements by the client's timestamp](../../design/statement-order.md), which replaced the estimates above.
 

@@ -73,7 +73,7 @@ class TuttiCommandTest {
 
     @Test
     void everyCommandHasHelpAndIsDocumented() throws Exception {
-        String reference = Files.readString(Path.of("..", "docs", "commands.md"));
+        String reference = Files.readString(Path.of("../docs/reference/commands.md"));
 
         listSubcommands(TuttiCommand.createCommandLine()).forEach(command -> {
             String name = command.getCommandSpec().qualifiedName();

@@ -8,7 +8,7 @@ import dev.tutti.testkit.junit.ExpectedFailure;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
-/** The open bugs of stock drivers that docs/driver-defects.md lists. Each test asserts the correct behavior. */
+/** The open bugs of stock drivers that docs/develop/drivers.md lists. Each test asserts the correct behavior. */
 class DriverKnownIssuesTest {
     @Test
     @ExpectedFailure("schema refresh after the restart")

@@ -10,7 +10,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Follows the steps of docs/migration.md, with a second keyspace in the role of Cassandra. */
+/** Follows the steps of docs/develop/migration.md, with a second keyspace in the role of Cassandra. */
 class MigrationGuideTest {
     private static final long HOUR_MICROS = Duration.ofHours(1).toNanos() / 1_000;
     private static final String TABLE =

@@ -150,7 +150,7 @@ class NodeLossRetryTest {
         result.get().assertSuccess("(1 row)");
     }
 
-    /** Follows the advice on retries in docs/data-modelling.md. */
+    /** Follows the advice on retries in docs/develop/data-modelling.md. */
     @Test
     void retriedWriteWithItsOwnTimestampDoesNotUndoALaterDelete() throws Exception {
         Node liveNode = session.getMetadata().getNodes().values().stream()

@@ -93,7 +93,7 @@ ALTER TABLE ks.t DROP IF EXISTS v
 ALTER TABLE ks.t DROP c
 SELECT v FROM ks.t
 ALTER TABLE ks.t ADD v int
--- Tutti refuses a write of v that is older than its drop, where Cassandra discards it. See docs/cql.md.
+-- Tutti refuses a write of v that is older than its drop, where Cassandra discards it. See docs/reference/cql.md.
 INSERT INTO ks.t (k, c, d, a) VALUES (3, 1, 'a', 1) USING TIMESTAMP 1000
 SELECT * FROM ks.t
 ALTER TABLE ks.t WITH comment = 'new' AND default_time_to_live = 15000

@@ -53,7 +53,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A node's side of taking a snapshot; see docs/snapshots.md. Thread-safe. */
+/** A node's side of taking a snapshot; see docs/operate/back-up.md. Thread-safe. */
 public final class SnapshotService {
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotService.class);
     private static final int EXPIRY_CHECKS_PER_EXPIRY = 12;

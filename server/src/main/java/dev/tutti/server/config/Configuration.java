@@ -14,7 +14,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's validated configuration. docs/configuration.md lists the keys.
+ * A node's validated configuration. docs/reference/configuration.md lists the keys.
  *
  * @param explicitValues the keys that the operator set
  */

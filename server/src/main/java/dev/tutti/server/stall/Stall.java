@@ -10,7 +10,7 @@ import java.util.List;
  * @param task the name of the longest task in the period, or empty if none had started
  */
 public record Stall(long startMicros, long durationMicros, Cause cause, String thread, boolean isOfLog, String task) {
-    /** docs/monitoring.md explains each to operators. */
+    /** docs/operate/monitor.md explains each to operators. */
     public enum Cause {
         /** Many short tasks were waiting. */
         QUEUE,

@@ -18,7 +18,7 @@ import java.util.concurrent.FutureTask;
 
 /**
  * Measures the processor time of the three things that no design avoids: a message, a sync and a cache miss. It needs only
- * the JDK. Its argument is a directory on the disk to measure; see docs/performance.md.
+ * the JDK. Its argument is a directory on the disk to measure; see docs/internals/performance.md.
  */
 public final class RooflineProbe {
     private static final int MESSAGE_BYTES = 150;

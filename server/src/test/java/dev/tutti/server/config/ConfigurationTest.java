@@ -179,7 +179,7 @@ class ConfigurationTest {
     @Test
     void documentsExactlyTheKeysThatExist() throws IOException {
         List<String> documentedKeys = Pattern.compile("(?m)^\\| `([a-z_.]+)` \\|")
-                .matcher(Files.readString(Path.of("../docs/configuration.md")))
+                .matcher(Files.readString(Path.of("../docs/reference/configuration.md")))
                 .results()
                 .map(match -> match.group(1))
                 .toList();
@@ -193,7 +193,7 @@ class ConfigurationTest {
     @Test
     void documentsTheDefaultsOfTheCode() throws IOException {
         var documentedDefaults = Pattern.compile("(?m)^\\| `([a-z_.]+)` \\| (\\S+) \\|")
-                .matcher(Files.readString(Path.of("../docs/configuration.md")))
+                .matcher(Files.readString(Path.of("../docs/reference/configuration.md")))
                 .results()
                 .collect(Collectors.toMap(
                         match -> match.group(1), match -> match.group(2).replace("none", "")));

@@ -350,7 +350,7 @@ class DiskProofTest {
         requireSchemaChangeRefusal();
     }
 
-    /** The assumption in docs/guarantees.md: each running node has the state that it has after a process restart. */
+    /** The assumption in docs/reference/guarantees.md: each running node has the state that it has after a process restart. */
     @Test
     void acceptsImageRestoredWithItsMarkerIfNoReachablePeerHasLaterPosition() {
         formCluster(3, false);

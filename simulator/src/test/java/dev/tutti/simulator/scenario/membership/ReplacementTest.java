@@ -142,7 +142,7 @@ class ReplacementTest {
         assertThat(listDataLosses()).extracting(AcceptedDataLoss::address).contains(second.getAddress());
     }
 
-    /** No design can keep this write, as docs/guarantees.md says. */
+    /** No design can keep this write, as docs/reference/guarantees.md says. */
     @Test
     void losesWriteAtOneWithItsOnlyDisk() {
         formCluster(1, LAYOUT);
