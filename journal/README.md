@@ -99,6 +99,7 @@
 
 ## measurements
 
+- [Data ten times memory, with a disk for each node](measurements/a-disk-per-node.md)
 - [The baseline](measurements/baseline.md)
 - [Cassandra as the reference](measurements/cassandra-reference.md)
 - [Runs of catch-up, repair and fills](measurements/catch-up-runs.md)
@@ -109,6 +110,7 @@
 - [The headline at Zolt's rate, transactions and logins on a quiet machine](measurements/headline-at-zolts-rate.md)
 - [Latency through ring changes, drawn workloads and a long catch-up](measurements/latency-by-event.md)
 - [Latency through a rack outage](measurements/outage-latency.md)
+- [A power loss while a rack is down](measurements/power-loss-with-a-rack-down.md)
 - [What limits saturation](measurements/saturation-limits.md)
 - [Every statement kind beside Cassandra](measurements/statement-kinds.md)
 - [Seeds, scripts and CPU after the restructuring](measurements/sweep-after-restructuring.md)

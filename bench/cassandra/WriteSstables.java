@@ -1,3 +1,4 @@
+import dev.tutti.bench.client.RingSlice;
 import dev.tutti.bench.workload.AgedRows;
 import dev.tutti.bench.workload.BenchTable;
 import dev.tutti.bench.workload.WorkloadSettings;
@@ -19,9 +20,11 @@ record Key(long token, long value) {}
 void main(String[] arguments) {
     Path directory = Path.of(arguments[0]);
     var settings = WorkloadSettings.createDefault(1, Integer.parseInt(arguments[1]));
-    var rows = new AgedRows(settings, System.currentTimeMillis() * 1000);
-    Map<Long, List<Key>> slices = IntStream.range(0, settings.listenerCount())
-            .mapToLong(settings::computePartitionKey)
+    int generatorCount = Integer.parseInt(arguments[2]);
+    var rows = new AgedRows(settings, Long.parseLong(arguments[3]) * 1000);
+    Map<Long, List<Key>> slices = IntStream.range(0, generatorCount)
+            .mapToObj(index -> selectGenerator(settings, new RingSlice(index, generatorCount)))
+            .flatMapToLong(generator -> LongStream.range(0, generator.listenerCount()).map(generator::computePartitionKey))
             .mapToObj(key -> new Key(Murmur3Partitioner.instance.getToken(ByteBufferUtil.bytes(key)).token, key))
             .collect(Collectors.groupingBy(key -> key.token() >> (Long.SIZE - SLICE_BITS)));
     slices.entrySet().parallelStream().forEach(slice -> {
@@ -37,6 +40,12 @@ void main(String[] arguments) {
         }
     });
     System.exit(0);
+}
+
+WorkloadSettings selectGenerator(WorkloadSettings settings, RingSlice slice) {
+    return new WorkloadSettings(settings.family(), settings.seed(), settings.listenerCount(), settings.zipfExponent(), settings.writeShare(),
+            settings.hotPlaylistShare(), settings.maxPartitionRows(), settings.maxValueBytes(), settings.consistency(),
+            slice.index(), slice, settings.preload(), settings.isAged(), settings.readBack());
 }
 
 synchronized CQLSSTableWriter createWriter(BenchTable table, Path directory) throws IOException {
