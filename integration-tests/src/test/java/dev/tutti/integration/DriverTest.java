@@ -43,6 +43,9 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class DriverTest {
     private static final Path DRIVERS = Path.of("src", "test", "drivers").toAbsolutePath();
+    static final Path PYTHON_DRIVER = Path.of("/usr/lib/python3/dist-packages/cassandra");
+    static final Path NODE_DRIVER = DRIVERS.resolve("node/node_modules/cassandra-driver");
+    static final Path GO_DRIVER = Path.of("/usr/share/gocode/src/github.com/gocql/gocql");
     private static final String SELECT_TRACE = "SELECT * FROM system_traces.sessions WHERE session_id = ?";
     private static final int ROW_COUNT = 25;
 
@@ -177,19 +180,19 @@ class DriverTest {
 
     @Test
     void pythonDriverPassesScenario() throws Exception {
-        requireInstalled(Path.of("/usr/lib/python3/dist-packages/cassandra"));
+        requireInstalled(PYTHON_DRIVER);
         runScenario("python", "/usr/bin/python3", "scenario.py");
     }
 
     @Test
     void nodeDriverPassesScenario() throws Exception {
-        requireInstalled(DRIVERS.resolve("node/node_modules/cassandra-driver"));
+        requireInstalled(NODE_DRIVER);
         runScenario("node", "node", "scenario.mjs");
     }
 
     @Test
     void goDriverPassesScenario() throws Exception {
-        requireInstalled(Path.of("/usr/share/gocode/src/github.com/gocql/gocql"));
+        requireInstalled(GO_DRIVER);
         runScenario("go", "env", "GO111MODULE=off", "GOPATH=/usr/share/gocode", "go", "run", "scenario.go");
     }
 
@@ -199,12 +202,13 @@ class DriverTest {
             ListenerDevices.State state = ListenerDevices.runDevices(session);
 
             assertThat(state.likedTracks()).containsExactly("Blue in Green", "So What");
-            assertThat(state.resumePosition()).isEqualTo("1260 s from the car");
+            assertThat(state.resumeSeconds()).isEqualTo(1260);
             assertThat(state.playlist())
-                    .startsWith("So What (live)")
+                    .startsWith("So What")
                     .endsWith("All Blues")
                     .contains("Naima", "Footprints")
                     .hasSize(4);
+            assertThat(state.playCount()).isEqualTo(3);
         }
     }
 
@@ -265,7 +269,7 @@ class DriverTest {
     }
 
     /** In CI a missing driver fails the test instead of skipping it. */
-    private static void requireInstalled(Path driver) {
+    static void requireInstalled(Path driver) {
         assumeTrue(Files.exists(driver) || System.getenv("TUTTI_REQUIRE_DRIVERS") != null, driver + " is missing");
     }
 

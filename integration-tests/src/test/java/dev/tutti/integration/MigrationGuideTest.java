@@ -44,7 +44,7 @@ class MigrationGuideTest {
                 insertLike(id, -3 * HOUR_MICROS, PERMANENT);
             }
             deleteLike(3, -HOUR_MICROS);
-            // Writes of devices that were offline, which step 3 waits for.
+            // Writes of devices that were offline, which step 4 waits for.
             deleteLike(2, -2 * HOUR_MICROS);
             insertLike(3, -2 * HOUR_MICROS, PERMANENT);
 
@@ -77,14 +77,14 @@ class MigrationGuideTest {
         write("DELETE FROM %s.likes USING TIMESTAMP %d WHERE id = " + id, offsetMicros);
     }
 
-    /** Step 2. The timestamp is {@code offsetMicros} after the cutoff. */
+    /** Step 3. The timestamp is {@code offsetMicros} after the cutoff. */
     private void write(String template, long offsetMicros) {
         for (String keyspace : offsetMicros >= 0 ? List.of("source", "target") : List.of("source")) {
             session.execute(template.formatted(keyspace, cutoffMicros + offsetMicros));
         }
     }
 
-    /** Steps 4 and 5. Only INSERT sets liked_at, so it has the TTL of the row. */
+    /** Steps 5 and 6. Only INSERT sets liked_at, so it has the TTL of the row. */
     private void copyRow(Row row, Instant readTime) {
         for (String column : List.of("liked_at", "note")) {
             int index = row.firstIndexOf(column);
