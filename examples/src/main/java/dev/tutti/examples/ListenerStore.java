@@ -145,7 +145,8 @@ public final class ListenerStore {
     }
 
     private Row readPlaylistRow(String playlist) {
-        Row row = executeWithRetries("SELECT version, tracks FROM example.playlists WHERE playlist = ? LIMIT 1", playlist)
+        Row row = executeWithRetries(
+                        "SELECT version, tracks FROM example.playlists WHERE playlist = ? LIMIT 1", playlist)
                 .one();
         if (row == null) {
             throw new IllegalArgumentException("playlist=" + playlist + " does not exist");
@@ -169,7 +170,8 @@ public final class ListenerStore {
 
     /** Makes one attempt, because a repeated increment could count twice. */
     public void incrementPlayCounter(String track, LocalDate day) {
-        session.execute(bind("UPDATE example.play_counts SET plays = plays + 1 WHERE track = ? AND day = ?", track, day));
+        session.execute(
+                bind("UPDATE example.play_counts SET plays = plays + 1 WHERE track = ? AND day = ?", track, day));
     }
 
     public long readPlayCounter(String track, LocalDate day) {
