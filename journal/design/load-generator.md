@@ -56,3 +56,14 @@ ticks every 10 ms.
 - The overload scenario showed Cassandra at 106% goodput under three times its capacity. The client had shed the excess
   itself, at its limit of requests in flight. Any such drop now fails the scenario.
 - `record` printed a verdict although it checks nothing. It now prints only measurements.
+
+## Switches that are off by default
+
+The defaults model a stock client and check everything. These switches were chosen by reasoning, for special runs.
+
+| Switch | Gain | Why it is off |
+|---|---|---|
+| `--no-preload` | A repeated run starts at once | The checks need the rows of an earlier run with the same seed and sizes |
+| `--no-token-aware` | All coordinators get the same load, which the [comparisons between nodes](heap.md) need | Stock drivers are token-aware |
+| `--only-hosts` | A client stays on one side of a partition | It cannot fail over to other nodes |
+| `check --disk-lost` | A write at ONE that only a lost disk had is no violation | It would also hide a real loss of such a write |

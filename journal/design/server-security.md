@@ -8,6 +8,9 @@ certificate share a file, so that a reload never sees one without the other; the
 before it is used. Reloading compares the files' content every five seconds, which also works when they are symbolic
 links that get swapped.
 
+The switch is off by default, since only the operator can generate the credentials. So that this default exposes nothing, a node without
+them listens only on loopback. `insecure` lifts that rule for a trusted network.
+
 ## Password hashing
 
 PBKDF2 is in the JDK and needs no memory, unlike Argon2, which matters on a node with a 512 MiB heap. Three things keep

@@ -16,7 +16,7 @@ A connection's reported ids now reserve request memory, and expire within a minu
 
 Python still cannot use a statement across `ALTER TYPE ADD`, nor any driver but gocql across another type: they never update a
 statement's variables, so the only alternative to an error is a wrong value. Protocol v4 has no message that replaces them, and the `prepare` of Java 4 answers from
-the driver's own cache without asking a node. No server can remove either limit, so [the manual](../../../docs/reference/cql.md#prepared-statements-and-schema-changes) states them.
+the driver's own cache without asking a node. No server can remove either limit, so [the manual](../../../docs/develop/schema-changes.md#prepared-statements) states them.
 
 ## Test
 

@@ -3,8 +3,11 @@ package dev.tutti.cluster;
 /**
  * What the operator has confirmed for this start of a node.
  *
- * @param isNodeStopped whether the node that this one replaces, or whose directory it has a copy of, is stopped
- * @param acceptsDataLoss whether a replacement may proceed although it could lose writes acknowledged at QUORUM
+ * @param isNodeStopped whether the node that this one replaces, or whose directory it has a copy of, is stopped. It
+ *     lets this node take over. Off, because a node that is only cut off goes on serving; turn it on once that process
+ *     cannot run. See journal/design/declaring-a-node-dead.md
+ * @param acceptsDataLoss whether a replacement may proceed although it could lose writes acknowledged at QUORUM. Off
+ *     because of that loss; turn it on only if the data is lost for good. The same journal entry applies
  */
 public record OperatorConfirmations(boolean isNodeStopped, boolean acceptsDataLoss) {
     public static final OperatorConfirmations NONE = new OperatorConfirmations(false, false);

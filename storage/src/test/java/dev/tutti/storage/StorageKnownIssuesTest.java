@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** The README's known issues of memory and disk space. */
+/** The issues of memory and disk space in docs/reference/known-issues.md. */
 class StorageKnownIssuesTest {
     private static final PartitionKey KEY = createKey(0);
     private static final StorageSettings SMALL_SETTINGS = new StorageSettings(

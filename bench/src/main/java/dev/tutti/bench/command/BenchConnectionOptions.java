@@ -17,6 +17,10 @@ final class BenchConnectionOptions {
     @Option(names = "--hosts", split = ",", paramLabel = "ADDRESS", description = "Contact points.")
     List<String> hosts = List.of("127.0.0.1");
 
+    /**
+     * Fixes the coordinators of all requests. Off, because the client then has no other node to fail over to. Turn it
+     * on to observe one side of a network partition. See journal/design/load-generator.md.
+     */
     @Option(names = "--only-hosts", description = "Send requests to no other node.")
     boolean usesOnlyHosts;
 
@@ -52,6 +56,11 @@ final class BenchConnectionOptions {
     @Option(names = "--connections", description = "Each session's connections to each node.")
     int connectionCount = 1;
 
+    /**
+     * Loads all coordinators equally, and exercises those that are not replicas. Off, because stock drivers are
+     * token-aware. Turn it on to compare nodes with each other, or to measure a client that is not. See
+     * journal/design/load-generator.md.
+     */
     @Option(names = "--no-token-aware", description = "Send requests round-robin instead of to a replica.")
     boolean roundRobin;
 

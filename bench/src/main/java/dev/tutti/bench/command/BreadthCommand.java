@@ -46,6 +46,10 @@ public final class BreadthCommand extends ReportingCommand {
                     "Selects the request sequence and the written keys; use a new one for each run on the same tables.")
     long seed = System.currentTimeMillis();
 
+    /**
+     * Saves the time of the preload. Off, because the cases need the tables of an earlier run. Turn it on to repeat
+     * such a run. See journal/design/load-generator.md.
+     */
     @Option(names = "--no-preload", description = "Reuse the tables of an earlier run of these cases.")
     boolean skipsPreload;
 

@@ -26,6 +26,10 @@ public final class CheckCommand extends ReportingCommand {
             description = "Greatest clock difference between recorders, and to the clock that timed the outages.")
     Duration clockUncertainty = Duration.ZERO;
 
+    /**
+     * Avoids false violations for writes at ONE that only a lost disk had. Off, because it also hides a real loss of
+     * such writes. Turn it on only if the run destroyed or rolled back a disk. See journal/design/load-generator.md.
+     */
     @Option(names = "--disk-lost", description = "A disk was destroyed or rolled back, so writes at ONE may be lost.")
     boolean diskWasLost;
 

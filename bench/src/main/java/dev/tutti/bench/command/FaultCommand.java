@@ -24,6 +24,10 @@ abstract class FaultCommand extends ScenarioCommand {
     @Option(names = "--after-convergence", defaultValue = "30s", description = "Measured time after convergence.")
     Duration afterConvergence = Duration.ZERO;
 
+    /**
+     * Saves a full scan, which took 103 s for 12 GiB. Off, because only that scan shows that the replicas are
+     * identical. Turn it on for repeated latency runs on large data. See journal/measurements/ten-times-memory.md.
+     */
     @Option(names = "--no-verify", description = "Skip the final comparison, which reads all data of every replica.")
     boolean skipsVerify;
 

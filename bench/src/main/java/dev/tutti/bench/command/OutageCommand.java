@@ -14,11 +14,19 @@ public final class OutageCommand extends FaultCommand {
     @Option(names = "--missed-writes", description = "Writes sent at full speed while the nodes are down.")
     long writeCount = 140_000_000;
 
+    /**
+     * Makes the backlog as large as the count of missed writes. Off, because the workload overwrites its busy rows.
+     * Turn it on to measure the worst case of a catch-up. See journal/measurements/catch-up-runs.md.
+     */
     @Option(
             names = "--distinct",
             description = "Each write goes to a new row instead of following the workload's skew.")
     boolean distinct;
 
+    /**
+     * Builds a distinct backlog with a tenth of the requests. Off, because the workload sends no such batches. Turn it
+     * on for a backlog of hundreds of millions of rows. See journal/measurements/catch-up-runs.md.
+     */
     @Option(names = "--batched", description = "Like --distinct, but ten rows per request.")
     boolean batched;
 

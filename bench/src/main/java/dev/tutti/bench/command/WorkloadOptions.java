@@ -63,9 +63,17 @@ final class WorkloadOptions {
                     + " and connect only to its replicas.")
     int ringSliceCount = 1;
 
+    /**
+     * Saves the time of the preload. Off, because the checks need the rows of an earlier run with the same seed and
+     * sizes. Turn it on to repeat such a run. See journal/design/load-generator.md.
+     */
     @Option(names = "--no-preload", description = "Use the rows that an earlier run with the same seed and sizes left.")
     boolean skipsPreload;
 
+    /**
+     * Gives rows a realistic size; with one timestamp they look 37% smaller. Off, because the preload then needs
+     * further writes. Turn it on to measure file sizes or disk reads. See journal/design/file-format-3.md.
+     */
     @Option(names = "--aged", description = "Preload rows with varied timestamps, then overwrite or delete a tenth.")
     boolean isAged;
 

@@ -31,6 +31,10 @@ public final class RemoveNodeCommand extends DepartureCommand {
             description = "Required. Confirm that the node's process is stopped, and not only cut off.")
     boolean isNodeStopped;
 
+    /**
+     * Allows a removal that too few other replicas cover. Off, because writes acknowledged at QUORUM may be lost. Turn
+     * it on only if the data is lost for good. See journal/design/declaring-a-node-dead.md.
+     */
     @Option(
             names = "--accept-data-loss",
             description = "Proceed even if the remaining replicas may lack writes acknowledged at QUORUM.")

@@ -34,11 +34,19 @@ public final class TrustDiskCommand extends AdminCommand {
     @Option(names = "--all", description = "Trust the disk of every node that is up instead of only that of --host.")
     boolean allNodes;
 
+    /**
+     * Lets a rebooted node serve while a peer is down. Off, because only the operator knows that the disk is no old
+     * image. Turn it on if that holds and the peer cannot start. See journal/design/override-confirmations.md.
+     */
     @Option(
             names = "--not-restored",
             description = "State that the disk was not restored from an image or a copy. This only confirms a restart.")
     boolean isNotRestored;
 
+    /**
+     * Ends the wait of ranges that no replica can rebuild. Off, because their lost rows stay lost and deleted rows may
+     * return. Turn it on only if the data is lost for good. See journal/design/override-confirmations.md.
+     */
     @Option(
             names = "--accept-data-loss",
             description = "Also let damaged or rebuilding ranges answer, if no other replica can supply their data.")

@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The options of a table.
  *
- * @param isInImportMode whether the grace period is endless for now, so that nothing is purged and old timestamps are accepted
+ * @param isInImportMode whether the grace period is endless for now, so that nothing is purged and old timestamps are
+ *     accepted. Off, because deleted and expired data then stays on disk; turn it on while old data is imported. See
+ *     journal/design/imports.md
  * @param tuningValues Cassandra's storage-tuning options that statements have set, by name; they are only reported back
  */
 public record TableOptions(

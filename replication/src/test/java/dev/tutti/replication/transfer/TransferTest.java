@@ -496,7 +496,7 @@ class TransferTest {
         assertThat(hashRows(receiver)).hasSize(1).isEqualTo(hashRows(sender));
     }
 
-    /** The open bugs of transfers that README.md lists. Each test asserts the correct behavior. */
+    /** The open bugs of transfers in docs/reference/known-issues.md. Each test asserts the correct behavior. */
     @Nested
     class TransferKnownIssuesTest {
         @Test

@@ -14,10 +14,13 @@ import org.jspecify.annotations.Nullable;
  * @param seeds the nodes to contact first; none means listenAddress
  * @param markerDirectory memory-backed storage for the record that confirms a restart without a reboot
  * @param trustTimedDiskProofs see {@link dev.tutti.cluster.ClusterSettings#trustsTimedDiskProofs}
- * @param replace whether to take over the identity last seen at listenAddress, with an empty disk
+ * @param replace whether to take over the identity last seen at listenAddress, with an empty disk. Off, because that
+ *     gives up the former disk's data; turn it on once that disk is lost. See journal/design/declaring-a-node-dead.md
  * @param replaceAddress the same for the identity last seen at another address
  * @param nodeIsStopped see {@link dev.tutti.cluster.OperatorConfirmations}, also for acceptDataLoss
- * @param insecure whether the node may listen beyond loopback without credentials
+ * @param insecure whether the node may listen beyond loopback without credentials, which saves their setup. Off,
+ *     because anyone who reaches a port then has full access; turn it on only on a trusted network. See
+ *     journal/design/server-security.md
  * @param shards the number of event loops that own data; 0 means the count of the last start, or three quarters of the processors as far as the heap suffices
  * @param dedicatedProcessors whether no other node shares the processors on which this one may run
  * @param warmUpTimeoutNanos the longest time that a restarted node spends on compiling its code; 0 skips that

@@ -6,7 +6,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Authentication and encryption.
  *
- * @param credentialsDirectory this node's directory from {@code tutti init}; null turns off logins and TLS
+ * @param credentialsDirectory this node's directory from {@code tutti init}, which turns on logins and TLS. Null, and
+ *     so off, because only the operator can generate it; set it for any address beyond loopback. See
+ *     journal/design/server-security.md
  * @param clientTls whether the CQL and admin ports use TLS, given credentials
  * @param internodeTls whether nodes authenticate each other with mutual TLS, given credentials
  */

@@ -28,6 +28,6 @@ final class ExpectedFailureExtension implements InvocationInterceptor {
             throw e;
         }
         throw new AssertionError(
-                "the test passed; remove @ExpectedFailure and its entry under Known issues in README.md");
+                "the test passed; remove @ExpectedFailure and its entry in docs/reference/known-issues.md");
     }
 }
