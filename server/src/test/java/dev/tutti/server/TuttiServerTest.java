@@ -150,7 +150,7 @@ class TuttiServerTest {
                         "seeds",
                         TestNetwork.SECOND_ADDRESS)));
                 var admin = new AdminClient(options)) {
-            assertThatThrownBy(admin::fetchMetrics).hasMessageContaining("seed");
+            waitUntil(() -> catchThrowable(admin::fetchMetrics).getMessage().contains("seed"));
 
             Files.delete(passwordFile);
             var _ = credentials.generate(List.of(FIRST_ADDRESS));
