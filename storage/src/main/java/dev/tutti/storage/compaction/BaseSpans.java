@@ -6,6 +6,7 @@ import dev.tutti.storage.file.SortedFile;
 import dev.tutti.storage.rows.KeyPosition;
 import dev.tutti.storage.rows.KeySpan;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -25,7 +26,7 @@ public final class BaseSpans {
         var boundaries = new TreeSet<>(List.of(KeySpan.ALL.start(), KeySpan.ALL.end()));
         KeyPosition previousEnd = KeySpan.ALL.start();
         long spanBytes = 0;
-        long previousRunCount = 0;
+        int previousRunCount = 0;
         for (LiveFile source : baseFiles) {
             KeyPosition start = source.getSpans().getFirst().start().roundDown(previousEnd, rangeCount);
             boolean beginsTable = start.token() == Long.MIN_VALUE;
@@ -33,10 +34,7 @@ public final class BaseSpans {
                 boundaries.add(roundUpToTable(previousEnd));
             }
             spanBytes += source.getLiveBytes();
-            long runCount = files.select(source.file().getExtent()).stream()
-                    .mapToLong(LiveFile::getRunId)
-                    .distinct()
-                    .count();
+            int runCount = countRuns(files.select(source.file().getExtent()));
             // Small neighbours share a span, so that the file count falls with the data. One that was just merged lies
             // under fewer runs than the next, with which it would be rewritten again.
             if (beginsTable || spanBytes > fileBytes / 2 || runCount != previousRunCount) {
@@ -51,6 +49,14 @@ public final class BaseSpans {
         return IntStream.range(1, positions.size())
                 .mapToObj(index -> new KeySpan(positions.get(index - 1), positions.get(index)))
                 .toList();
+    }
+
+    private static int countRuns(List<LiveFile> files) {
+        var runIds = new HashSet<Long>();
+        for (LiveFile source : files) {
+            runIds.add(source.getRunId());
+        }
+        return runIds.size();
     }
 
     /** Returns whether a large new file may join the base run unmerged, because that holds little in its place. */

@@ -7,13 +7,14 @@ import dev.tutti.storage.file.LiveFile;
 import dev.tutti.storage.file.SortedFile;
 import dev.tutti.storage.rows.KeySpan;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.DoubleSummaryStatistics;
+import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * Estimates, from its summary, of what one file holds within a span. Dropped tables are left out.
@@ -52,9 +53,9 @@ record FileSlice(LiveFile source, double bytes, boolean isRepaired, double purge
                 continue;
             }
             KeySpan tableSpan = table.getExtent().intersect(span);
-            isRepaired &= sampleRanges(file, tableSpan, ranges)
-                    .allMatch(range -> retention.getRepairedHlcTime(tableId, range)
-                            >= file.getSummary().maxHlcTime());
+            for (int range : sampleRanges(file, tableSpan, ranges)) {
+                isRepaired = isRepaired && retention.getRepairedHlcTime(tableId, range) >= file.getSummary().maxHlcTime();
+            }
             TableDetails details = table.details();
             BitSet allMortalRanges = details == null ? file.getRanges() : BitSet.valueOf(details.mortalRangeBits());
             var mortalRanges = (BitSet) allMortalRanges.clone();
@@ -84,37 +85,40 @@ record FileSlice(LiveFile source, double bytes, boolean isRepaired, double purge
                                     purgeableShare));
         }
         return new FileSlice(
-                source, tables.stream().mapToDouble(TableCounts::bytes).sum(), isRepaired, purgeableBytes, tables);
+                source, sum(tables, TableCounts::bytes), isRepaired, purgeableBytes, tables);
     }
 
     /** Goes by the lowest horizon, or one range that lags would make the same rewrite look worthwhile every time. */
-    private static double estimatePurgeableShare(TableSummary table, IntStream ranges, Retention retention) {
-        LongSummaryStatistics horizons = ranges.mapToLong(range -> retention.getPurgeHorizon(table.tableId(), range))
-                .summaryStatistics();
+    private static double estimatePurgeableShare(TableSummary table, int[] ranges, Retention retention) {
+        var horizons = new LongSummaryStatistics();
+        for (int range : ranges) {
+            horizons.accept(retention.getPurgeHorizon(table.tableId(), range));
+        }
         return horizons.getMax() < table.minPurgeTime()
                 ? 0
                 : Math.max(Float.MIN_NORMAL, table.estimatePurgeableShare(horizons.getMin()));
     }
 
-    private static IntStream sampleRanges(SortedFile file, KeySpan tableSpan, BitSet ranges) {
+    private static int[] sampleRanges(SortedFile file, KeySpan tableSpan, BitSet ranges) {
         int firstRange = Tokens.getRange(tableSpan.start().token(), file.getRangeCount());
         int lastRange = Tokens.getRange(tableSpan.getLastToken(), file.getRangeCount());
         int stride = Math.ceilDiv(lastRange + 1 - firstRange, MAX_SAMPLED_RANGE_COUNT);
-        return IntStream.iterate(
-                ranges.nextSetBit(firstRange),
-                range -> range >= 0 && range <= lastRange,
-                range -> ranges.nextSetBit(range + stride));
+        var sample = new int[Math.min(lastRange + 1 - firstRange, MAX_SAMPLED_RANGE_COUNT)];
+        int count = 0;
+        for (int range = ranges.nextSetBit(firstRange); range >= 0 && range <= lastRange; range = ranges.nextSetBit(range + stride)) {
+            sample[count++] = range;
+        }
+        return Arrays.copyOf(sample, count);
     }
 
     /** Estimates the bytes of dataSlices that tombstones delete, each slice's weighted by getWeight. */
     static double estimateDeletedBytes(
             List<FileSlice> tombstones, List<FileSlice> dataSlices, ToDoubleFunction<TableCounts> getWeight) {
-        Map<Integer, List<TableCounts>> tombstonesByTableId = tombstones.stream()
-                .flatMap(slice -> slice.tables.stream())
-                .collect(Collectors.groupingBy(TableCounts::tableId));
-        Map<Integer, List<TableCounts>> dataByTableId = dataSlices.stream()
-                .flatMap(slice -> slice.tables.stream())
-                .collect(Collectors.groupingBy(TableCounts::tableId));
+        if (tombstones.isEmpty() || dataSlices.isEmpty()) {
+            return 0;
+        }
+        Map<Integer, List<TableCounts>> tombstonesByTableId = groupByTableId(tombstones);
+        Map<Integer, List<TableCounts>> dataByTableId = groupByTableId(dataSlices);
         double deletedBytes = 0;
         for (Map.Entry<Integer, List<TableCounts>> entry : dataByTableId.entrySet()) {
             double partitionCount = Math.max(1, sum(entry.getValue(), TableCounts::partitionCount));
@@ -128,7 +132,21 @@ record FileSlice(LiveFile source, double bytes, boolean isRepaired, double purge
         return deletedBytes;
     }
 
+    private static Map<Integer, List<TableCounts>> groupByTableId(List<FileSlice> slices) {
+        var countsByTableId = new HashMap<Integer, List<TableCounts>>();
+        for (FileSlice slice : slices) {
+            for (TableCounts table : slice.tables) {
+                countsByTableId.computeIfAbsent(table.tableId(), _ -> new ArrayList<>()).add(table);
+            }
+        }
+        return countsByTableId;
+    }
+
     static <T> double sum(List<T> elements, ToDoubleFunction<T> getValue) {
-        return elements.stream().mapToDouble(getValue).sum();
+        var values = new DoubleSummaryStatistics();
+        for (T element : elements) {
+            values.accept(getValue.applyAsDouble(element));
+        }
+        return values.getSum();
     }
 }

@@ -11,11 +11,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Chooses the next compaction that reclaims space: a merge of one span into the base run, a purge of one span, or a rewrite
  * of one file that is partly hidden. Works from file summaries and does no I/O, but is too slow for the loop.
+ * It runs after each flush and compaction, so the code for one span avoids streams.
  */
 final class SpaceSurvey {
     /** Garbage pays for its removal once it is this share of what is read. */
@@ -32,6 +32,9 @@ final class SpaceSurvey {
 
     /** While a span is due, those of its table that are nearly due are merged too, in key order, which empties whole files. */
     private static final double MIN_SWEPT_URGENCY = 0.6;
+
+    private static final Comparator<FileSlice> LARGEST_FIRST =
+            (first, second) -> Double.compare(second.bytes(), first.bytes());
 
     /**
      * @param unavailableFileIds the inputs of running compactions, and files whose space would not return
@@ -71,17 +74,13 @@ final class SpaceSurvey {
     /** Returns the compactions that are due, the best first. They may share inputs. */
     List<Proposal> listProposals() {
         for (KeySpan span : BaseSpans.divideKeys(input.files(), fileBytes, rangeCount)) {
-            List<FileSlice> slices = input.files().select(span).stream()
-                    .filter(source -> !isIgnored(source))
-                    .map(source -> FileSlice.estimate(source, span, input.retention()))
-                    .filter(slice -> slice.bytes() > 0)
-                    .toList();
-            surveySpan(span, slices);
+            surveySpan(span, estimateSlices(span));
         }
-        input.files().listAll().stream()
-                .filter(this::isAvailable)
-                .filter(this::mayCountGarbage)
-                .forEach(this::proposeRewrite);
+        for (LiveFile source : input.files().listAll()) {
+            if (isAvailable(source) && mayCountGarbage(source)) {
+                proposeRewrite(source);
+            }
+        }
         cleanups.sort(Comparator.comparingDouble(Proposal::urgency).reversed());
         var proposals = new ArrayList<>(selectCleanups(1, Double.POSITIVE_INFINITY));
         Set<Integer> dueTableIds = merges.stream()
@@ -109,29 +108,38 @@ final class SpaceSurvey {
                 .toList();
     }
 
+    private List<FileSlice> estimateSlices(KeySpan span) {
+        var slices = new ArrayList<FileSlice>();
+        for (LiveFile source : input.files().select(span)) {
+            if (!isIgnored(source)) {
+                FileSlice slice = FileSlice.estimate(source, span, input.retention());
+                if (slice.bytes() > 0) {
+                    slices.add(slice);
+                }
+            }
+        }
+        return slices;
+    }
+
     private void surveySpan(KeySpan span, List<FileSlice> slices) {
         // Base files overlap if they came from elsewhere. One that shares a range with a larger one counts as newer
         // data.
         var base = new ArrayList<FileSlice>();
         var newer = new ArrayList<FileSlice>();
-        for (FileSlice slice : slices.stream()
-                .sorted(Comparator.comparingDouble(FileSlice::bytes).reversed())
-                .toList()) {
+        var largestFirst = new ArrayList<>(slices);
+        largestFirst.sort(LARGEST_FIRST);
+        for (FileSlice slice : largestFirst) {
             boolean isBase = slice.source().getRunId() == LiveFile.BASE_RUN
-                    && base.stream().noneMatch(larger -> slice.source().overlaps(larger.source()));
+                    && (base.isEmpty() || base.stream().noneMatch(larger -> slice.source().overlaps(larger.source())));
             (isBase ? base : newer).add(slice);
         }
-        if (base.stream().allMatch(slice -> isAvailable(slice.source()))) {
-            proposeMerge(
-                    span,
-                    base,
-                    newer.stream()
-                            .filter(slice -> isAvailable(slice.source())
-                                    && (slice.isRepaired() || input.space().isScarce()))
-                            .toList());
+        if (areAvailable(base)) {
+            var mergeable = new ArrayList<>(newer);
+            mergeable.removeIf(slice -> !isAvailable(slice.source()) || !(slice.isRepaired() || input.space().isScarce()));
+            proposeMerge(span, base, mergeable);
         }
         // A tombstone goes only together with all that it deletes.
-        if (!slices.isEmpty() && slices.stream().allMatch(slice -> isAvailable(slice.source()))) {
+        if (!slices.isEmpty() && areAvailable(slices)) {
             proposePurge(span, slices, base, newer);
         }
     }
@@ -147,9 +155,8 @@ final class SpaceSurvey {
                         + deletedBytes
                                 / Math.min(MIN_GARBAGE_SHARE, input.space().mergeRatio()))
                 / baseBytes;
-        List<LiveFile> inputs = Stream.concat(base.stream(), newer.stream())
-                .map(FileSlice::source)
-                .toList();
+        List<LiveFile> inputs = listSources(base);
+        inputs.addAll(listSources(newer));
         // One tombstone may delete a huge partition, which a full disk cannot afford to overlook.
         merges.add(new Proposal(
                 new Compaction("merge", inputs, span, LiveFile.BASE_RUN, false),
@@ -157,17 +164,14 @@ final class SpaceSurvey {
     }
 
     private void proposePurge(KeySpan span, List<FileSlice> slices, List<FileSlice> base, List<FileSlice> newer) {
+        var tombstones = new ArrayList<>(newer);
+        tombstones.removeIf(slice -> !mayCountGarbage(slice.source()));
         double garbageBytes =
                 FileSlice.sum(slices, slice -> mayCountGarbage(slice.source()) ? slice.purgeableBytes() : 0)
-                        + FileSlice.estimateDeletedBytes(
-                                newer.stream()
-                                        .filter(slice -> mayCountGarbage(slice.source()))
-                                        .toList(),
-                                base,
-                                FileSlice.TableCounts::purgeableShare);
+                        + FileSlice.estimateDeletedBytes(tombstones, base, FileSlice.TableCounts::purgeableShare);
         var purge = new Compaction(
                 "purge",
-                slices.stream().map(FileSlice::source).toList(),
+                listSources(slices),
                 span,
                 LiveFile.BASE_RUN,
                 input.separatesUnrepaired() && !input.space().isScarce());
@@ -202,6 +206,23 @@ final class SpaceSurvey {
      */
     private boolean isIgnored(LiveFile source) {
         return input.space().isScarce() && source.hasRecoverableBlocks() && !isAvailable(source);
+    }
+
+    private static List<LiveFile> listSources(List<FileSlice> slices) {
+        var sources = new ArrayList<LiveFile>(slices.size());
+        for (FileSlice slice : slices) {
+            sources.add(slice.source());
+        }
+        return sources;
+    }
+
+    private boolean areAvailable(List<FileSlice> slices) {
+        for (FileSlice slice : slices) {
+            if (!isAvailable(slice.source())) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private boolean isAvailable(LiveFile source) {

@@ -5,7 +5,6 @@ import dev.tutti.storage.rows.KeySelection;
 import dev.tutti.storage.rows.KeySpan;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.List;
 
 /**
@@ -89,15 +88,18 @@ public final class FileSet {
 
     /** Returns the files that have a span that overlaps span. */
     public List<LiveFile> select(KeySpan span) {
-        var selected = new LinkedHashSet<LiveFile>();
+        var selected = new ArrayList<LiveFile>();
         for (List<Piece> layer : layers) {
             int index = findFirstEndingAfter(
                     layer, span.start().tableId(), span.start().token());
             for (; index < layer.size() && layer.get(index).span().overlaps(span); index++) {
-                selected.add(layer.get(index).source());
+                LiveFile source = layer.get(index).source();
+                if (source.getSpans().size() == 1 || !selected.contains(source)) {
+                    selected.add(source);
+                }
             }
         }
-        return List.copyOf(selected);
+        return selected;
     }
 
     /** Returns the files that the scans of selection may read. */

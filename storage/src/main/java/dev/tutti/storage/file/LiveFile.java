@@ -212,7 +212,7 @@ public final class LiveFile {
     }
 
     public boolean hasRecoverableBlocks() {
-        return damagedBlocks.stream().anyMatch(DamagedBlock::isRecoverable);
+        return !damagedBlocks.isEmpty() && damagedBlocks.stream().anyMatch(DamagedBlock::isRecoverable);
     }
 
     public List<DamagedBlock> getDamagedBlocks() {

@@ -21,7 +21,14 @@ final class TokenShare {
      */
     static double estimate(SortedFile file, TableSummary table, KeySpan span, BitSet someRanges, BitSet allRanges) {
         KeySpan extent = table.getExtent();
-        double bytes = extent.overlaps(span) ? estimateBytes(file, extent, extent.intersect(span), someRanges) : 0;
+        if (!extent.overlaps(span)) {
+            return 0;
+        }
+        KeySpan common = extent.intersect(span);
+        if (common.equals(extent) && someRanges.equals(allRanges)) {
+            return countTokens(extent, allRanges, file.getRangeCount()) == 0 ? 0 : 1;
+        }
+        double bytes = estimateBytes(file, extent, common, someRanges);
         return bytes == 0 ? 0 : Math.min(1, bytes / estimateBytes(file, extent, extent, allRanges));
     }
 

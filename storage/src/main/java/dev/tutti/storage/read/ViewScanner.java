@@ -166,6 +166,9 @@ final class ViewScanner implements PartitionScanner {
     }
 
     private void checkUsable() throws StorageException {
+        if (isClosed) {
+            throw new StorageException(StorageException.Reason.CLOSED, "the scanner is closed");
+        }
         if (failure != null) {
             throw failure;
         }
@@ -206,7 +209,6 @@ final class ViewScanner implements PartitionScanner {
     public void close() {
         if (!isClosed) {
             isClosed = true;
-            failure = new StorageException(StorageException.Reason.CLOSED, "the scanner is closed");
             closeHandler.accept(
                     fileScans.stream().mapToLong(LayerScan::getBlockCount).sum());
         }

@@ -148,8 +148,10 @@ public final class KeyspaceReplicas {
 
     public int countReplicas(Predicate<ReplicaState> filter) {
         int count = 0;
-        for (ReplicaState state : ReplicaState.ALL) {
-            count += filter.test(state) ? countsByState[state.ordinal()] : 0;
+        for (int ordinal = 0; ordinal < countsByState.length; ordinal++) {
+            if (countsByState[ordinal] != 0 && filter.test(ReplicaState.ALL.get(ordinal))) {
+                count += countsByState[ordinal];
+            }
         }
         return count;
     }
