@@ -25,10 +25,19 @@ public record Atom(
     public static final int ALL_COLUMNS = Atoms.ROW_TOMBSTONE_COLUMN;
 
     /** Timestamp; then tombstone, expiring, plain; then later expiry; then the greater unsigned value. */
-    public static final Comparator<Atom> PRECEDENCE = Comparator.comparingLong(Atom::timestamp)
-            .thenComparing(Atom::isTombstone)
-            .thenComparingLong(Atom::expirySeconds)
-            .thenComparingLong(atom -> Integer.toUnsignedLong(atom.value()));
+    public static final Comparator<Atom> PRECEDENCE = Atom::comparePrecedence;
+
+    private static int comparePrecedence(Atom first, Atom second) {
+        if (first.timestamp != second.timestamp) {
+            return Long.compare(first.timestamp, second.timestamp);
+        }
+        if (first.isTombstone != second.isTombstone) {
+            return Boolean.compare(first.isTombstone, second.isTombstone);
+        }
+        return first.expirySeconds != second.expirySeconds
+                ? Long.compare(first.expirySeconds, second.expirySeconds)
+                : Integer.compareUnsigned(first.value, second.value);
+    }
 
     /** @param expirySeconds seconds since the Unix epoch, or {@link Atoms#NO_EXPIRY} */
     public static Atom ofValue(Cell cell, long timestamp, long expirySeconds, int value) {
@@ -54,6 +63,10 @@ public record Atom(
                 && cell.row() <= lastRow
                 && (column == ALL_COLUMNS || column == cell.column())
                 && (path == Cell.NO_PATH || path == cell.path());
+    }
+
+    boolean isAbove(Atom other) {
+        return comparePrecedence(this, other) > 0;
     }
 
     public boolean isLive(long nowSeconds) {

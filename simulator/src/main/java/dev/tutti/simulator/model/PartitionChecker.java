@@ -32,7 +32,7 @@ final class PartitionChecker {
 
     private final History history;
     private final List<Operation> operations;
-    private final Map<Cell, List<Bound>> writesByCell = new HashMap<>();
+    private final Map<Cell, CellWrites> writesByCell = new HashMap<>();
     private final Map<Integer, Write> writesByValue = new HashMap<>();
 
     /** What majority reads have shown, ascending in both response order and precedence. */
@@ -41,20 +41,25 @@ final class PartitionChecker {
     PartitionChecker(History history, List<Operation> operations) {
         this.history = history;
         this.operations = operations;
+        var writes = new ArrayList<Write>();
         for (Operation operation : operations) {
             if (operation instanceof Write write && write.outcome() != Outcome.REFUSED) {
-                write.atoms().forEach(atom -> indexAtom(write, atom));
+                writes.add(write);
+                for (Atom atom : write.atoms()) {
+                    if (atom.value() != 0) {
+                        writesByValue.put(atom.value(), write);
+                    }
+                }
             }
         }
+        writes.sort(Comparator.comparingLong(write -> write.span().startIndex()));
+        writes.forEach(write -> write.atoms().forEach(atom -> indexAtom(write, atom)));
     }
 
     private void indexAtom(Write write, Atom atom) {
-        if (atom.value() != 0) {
-            writesByValue.put(atom.value(), write);
-        }
         for (Cell cell : Cell.ALL) {
             if (atom.covers(cell)) {
-                getList(writesByCell, cell).add(new Bound(atom, write, "acknowledged write missing"));
+                getWrites(cell).add(atom, write);
             }
         }
     }
@@ -80,7 +85,7 @@ final class PartitionChecker {
             if (!read.coverage().test(cell) || shownAtoms.put(cell, atom) != null) {
                 throw createViolation("cell repeated or outside the requested slices: " + atom, read, cell);
             }
-            if (listCandidates(read, cell).stream().noneMatch(atom::equals)) {
+            if (!listCandidates(read, cell, atom).contains(atom)) {
                 throw createViolation("atom of a refused, later or nonexistent write: " + atom, read, cell);
             }
             Write write = writesByValue.get(atom.value());
@@ -113,9 +118,8 @@ final class PartitionChecker {
             observedAtom = bound == null ? shownAtom : requireAtOrAbove(bound, read, cell, shownAtom);
         }
         if (observedAtom != null && read.span().isMajority() && read.isRepaired()) {
-            List<Bound> observations = getList(observationsByCell, cell);
-            if (observations.isEmpty()
-                    || isAbove(observedAtom, observations.getLast().atom())) {
+            List<Bound> observations = getObservations(cell);
+            if (observations.isEmpty() || observedAtom.isAbove(observations.getLast().atom())) {
                 observations.add(new Bound(observedAtom, read, "read went backwards"));
             }
         }
@@ -129,12 +133,12 @@ final class PartitionChecker {
             long trueSeconds =
                     SimulatedClock.START_WALL_MICROS / 1_000_000 + read.span().endNanos() / 1_000_000_000;
             long nowSeconds = Math.max(read.nowSeconds(), trueSeconds);
-            explanation = listCandidates(read, cell).stream()
-                    .filter(atom -> !atom.isLive(nowSeconds) && !isAbove(bound.atom(), atom))
+            explanation = listCandidates(read, cell, bound.atom()).stream()
+                    .filter(atom -> !atom.isLive(nowSeconds))
                     .min(Atom.PRECEDENCE)
                     .orElse(null);
         }
-        if (explanation == null || isAbove(bound.atom(), explanation)) {
+        if (explanation == null || bound.atom().isAbove(explanation)) {
             String message = "%s: %s shows %s, expected at least %s from%n  %s"
                     .formatted(bound.rule(), cell, shownAtom, bound.atom(), bound.source());
             throw createViolation(message, read, cell);
@@ -144,14 +148,12 @@ final class PartitionChecker {
 
     private @Nullable Bound findEarlierBound(Read read, Cell cell) {
         Span span = read.span();
-        Bound bound = null;
-        for (Bound write : getList(writesByCell, cell)) {
-            if (mustSee(span, (Write) write.source())) {
-                bound = selectGreater(bound, write);
-            }
-        }
+        CellWrites.Entry entry = getWrites(cell).findGreatest(span.startIndex(), write -> mustSee(span, write));
+        Bound bound = entry == null ? null : new Bound(entry.atom(), entry.write(), "acknowledged write missing");
         if (span.isMajority()) {
-            for (Bound observation : getList(observationsByCell, cell).reversed()) {
+            List<Bound> observations = getObservations(cell);
+            for (int index = observations.size() - 1; index >= 0; index--) {
+                Bound observation = observations.get(index);
                 Span earlier = observation.source().span();
                 if (earlier.endIndex() < span.startIndex() && !span.mayMiss(earlier)) {
                     return selectGreater(bound, observation);
@@ -171,14 +173,8 @@ final class PartitionChecker {
                 || (read.consistency() == ConsistencyLevel.ALL && !history.mayHaveLostWrite(write.key(), span, read));
     }
 
-    private List<Atom> listCandidates(Read read, Cell cell) {
-        var candidates = new ArrayList<Atom>();
-        for (Bound write : getList(writesByCell, cell)) {
-            if (write.source().span().startIndex() < read.span().endIndex()) {
-                candidates.add(write.atom());
-            }
-        }
-        return candidates;
+    private List<Atom> listCandidates(Read read, Cell cell, Atom minAtom) {
+        return getWrites(cell).listAtoms(read.span().endIndex(), minAtom);
     }
 
     private AssertionError createViolation(String message, Read read, @Nullable Cell cell) {
@@ -193,15 +189,15 @@ final class PartitionChecker {
                 "%s%nin %s, by%n  %s%nafter these writes:%n  %s".formatted(message, read.key(), read, writes));
     }
 
-    private static boolean isAbove(Atom first, Atom second) {
-        return Atom.PRECEDENCE.compare(first, second) > 0;
-    }
-
     private static @Nullable Bound selectGreater(@Nullable Bound first, @Nullable Bound second) {
-        return first == null || (second != null && isAbove(second.atom(), first.atom())) ? second : first;
+        return first == null || (second != null && second.atom().isAbove(first.atom())) ? second : first;
     }
 
-    private static List<Bound> getList(Map<Cell, List<Bound>> boundsByCell, Cell cell) {
-        return boundsByCell.computeIfAbsent(cell, _ -> new ArrayList<>());
+    private CellWrites getWrites(Cell cell) {
+        return writesByCell.computeIfAbsent(cell, _ -> new CellWrites());
+    }
+
+    private List<Bound> getObservations(Cell cell) {
+        return observationsByCell.computeIfAbsent(cell, _ -> new ArrayList<>());
     }
 }

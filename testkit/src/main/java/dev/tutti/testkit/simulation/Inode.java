@@ -13,6 +13,7 @@ final class Inode {
     private byte[] durableContent;
     private int size;
     private int durableSize;
+    private int linkCount;
 
     /** Creates a file whose content is durable. */
     Inode(byte[] content) {
@@ -24,6 +25,14 @@ final class Inode {
 
     int getSize() {
         return size;
+    }
+
+    int getLinkCount() {
+        return linkCount;
+    }
+
+    void addLinks(int count) {
+        linkCount += count;
     }
 
     byte[] copyContent() {

@@ -2,7 +2,9 @@ package dev.tutti.testkit.simulation;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
@@ -32,19 +34,34 @@ final class Namespace {
     }
 
     final NavigableSet<Path> directories = new TreeSet<>();
-    final NavigableMap<Path, Inode> files = new TreeMap<>();
+    
+    /** In no particular order. */
+    final Map<Path, Inode> files = new HashMap<>();
+
     private final NavigableMap<Path, Inode> durableFiles = new TreeMap<>();
     private final List<Change> unsyncedChanges = new ArrayList<>();
 
     void changeEntry(@Nullable Path removedPath, @Nullable Path addedPath, Inode inode) {
-        var change = new Change(removedPath, addedPath, inode);
-        change.applyTo(files);
-        unsyncedChanges.add(change);
+        if (removedPath != null && files.remove(removedPath, inode)) {
+            inode.addLinks(-1);
+        }
+        if (addedPath != null) {
+            putFile(addedPath, inode);
+        }
+        unsyncedChanges.add(new Change(removedPath, addedPath, inode));
     }
 
     void addDurableFile(Path file, Inode inode) {
-        files.put(file, inode);
+        putFile(file, inode);
         durableFiles.put(file, inode);
+    }
+
+    private void putFile(Path file, Inode inode) {
+        Inode replaced = files.put(file, inode);
+        inode.addLinks(1);
+        if (replaced != null) {
+            replaced.addLinks(-1);
+        }
     }
 
     List<String> list(Path directory) {
@@ -75,6 +92,6 @@ final class Namespace {
         durableFiles.forEach((file, inode) -> inode.losePower(random, survivalProbability));
         // A creation that survived beside its rename must not leave two names for one inode.
         durableFiles.replaceAll((_, inode) -> new Inode(inode.copyContent()));
-        files.putAll(durableFiles);
+        durableFiles.forEach(this::putFile);
     }
 }

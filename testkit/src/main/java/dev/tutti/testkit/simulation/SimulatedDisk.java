@@ -115,7 +115,7 @@ public final class SimulatedDisk {
 
     /** Returns the paths of all files in ascending order. */
     public List<Path> listFiles() {
-        return List.copyOf(namespace.files.keySet());
+        return namespace.files.keySet().stream().sorted().toList();
     }
 
     public byte[] readFile(Path file) {

@@ -11,7 +11,6 @@ import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -77,7 +76,8 @@ final class SimulatedFileSystem implements FileSystem {
     @Override
     public int countLinks(Path file) {
         disk.requireMounted(this);
-        return Collections.frequency(namespace.files.values(), namespace.files.get(file));
+        Inode inode = namespace.files.get(file);
+        return inode == null ? 0 : inode.getLinkCount();
     }
 
     @Override
