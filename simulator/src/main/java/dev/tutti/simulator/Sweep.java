@@ -20,7 +20,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** The simulator's command line. Exits with 1 if any seed fails. */
+/** The simulator's command line. Exits with 1 if any seed fails. SIGINT and SIGTERM also print the summary. */
 @Command(
         name = "simulate",
         mixinStandardHelpOptions = true,
@@ -30,6 +30,7 @@ import picocli.CommandLine.Option;
 public final class Sweep implements Callable<Integer> {
     private static final int MAX_LISTED_SEED_COUNT = 12;
     private static final int MAX_KIND_LENGTH = 160;
+    private static final int SEEDS_PER_PROGRESS_LINE = 100;
 
     @Option(names = "--first-seed", description = "The first seed of the sweep.")
     private long firstSeed;
@@ -61,12 +62,13 @@ public final class Sweep implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException, ExecutionException {
+        // A signal ends the JVM without a return from this method.
+        Runtime.getRuntime().addShutdownHook(new Thread(this::printSummary));
         if (replayedSeeds.isEmpty()) {
             sweepSeeds();
         } else {
             replayedSeeds.forEach(this::replaySeed);
         }
-        printSummary();
         return hasFailure ? 1 : 0;
     }
 
@@ -112,6 +114,9 @@ public final class Sweep implements Callable<Integer> {
                     .computeIfAbsent(describeKind(failure), _ -> new ArrayList<>())
                     .add(result.seed());
         }
+        if (completedCount % SEEDS_PER_PROGRESS_LINE == 0) {
+            System.err.printf("finished %d of %d seeds, %d failed%n", completedCount, seedCount, countFailedSeeds());
+        }
     }
 
     /** Returns the start of the root cause's message without its numbers, so that equal failures group together. */
@@ -127,14 +132,17 @@ public final class Sweep implements Callable<Integer> {
         return kind.substring(0, Math.min(kind.length(), MAX_KIND_LENGTH));
     }
 
-    private void printSummary() {
+    private synchronized void printSummary() {
         seedsByFailureKind.forEach((kind, seeds) -> System.out.printf(
                 "FAILED %d seeds %s: %s%n",
                 seeds.size(),
                 seeds.stream().sorted().limit(MAX_LISTED_SEED_COUNT).toList(),
                 kind));
-        int failedCount =
-                seedsByFailureKind.values().stream().mapToInt(List::size).sum();
-        System.out.printf("%d seeds, %d failed, %d events, %s%n", completedCount, failedCount, eventCount, counts);
+        System.out.printf(
+                "%d seeds, %d failed, %d events, %s%n", completedCount, countFailedSeeds(), eventCount, counts);
+    }
+
+    private int countFailedSeeds() {
+        return seedsByFailureKind.values().stream().mapToInt(List::size).sum();
     }
 }

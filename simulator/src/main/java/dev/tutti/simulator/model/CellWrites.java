@@ -38,7 +38,8 @@ final class CellWrites {
     }
 
     /** Returns the entry with the greatest atom among the writes that began before historyIndex and pass filter. */
-    @Nullable Entry findGreatest(long historyIndex, Predicate<Write> filter) {
+    @Nullable
+    Entry findGreatest(long historyIndex, Predicate<Write> filter) {
         Entry greatest = null;
         for (int index = countStartedBefore(historyIndex) - 1; index >= 0; index--) {
             Entry entry = entries.get(index);

@@ -119,7 +119,8 @@ final class PartitionChecker {
         }
         if (observedAtom != null && read.span().isMajority() && read.isRepaired()) {
             List<Bound> observations = getObservations(cell);
-            if (observations.isEmpty() || observedAtom.isAbove(observations.getLast().atom())) {
+            if (observations.isEmpty()
+                    || observedAtom.isAbove(observations.getLast().atom())) {
                 observations.add(new Bound(observedAtom, read, "read went backwards"));
             }
         }

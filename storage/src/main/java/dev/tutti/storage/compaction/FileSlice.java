@@ -54,7 +54,9 @@ record FileSlice(LiveFile source, double bytes, boolean isRepaired, double purge
             }
             KeySpan tableSpan = table.getExtent().intersect(span);
             for (int range : sampleRanges(file, tableSpan, ranges)) {
-                isRepaired = isRepaired && retention.getRepairedHlcTime(tableId, range) >= file.getSummary().maxHlcTime();
+                isRepaired = isRepaired
+                        && retention.getRepairedHlcTime(tableId, range)
+                                >= file.getSummary().maxHlcTime();
             }
             TableDetails details = table.details();
             BitSet allMortalRanges = details == null ? file.getRanges() : BitSet.valueOf(details.mortalRangeBits());
@@ -84,8 +86,7 @@ record FileSlice(LiveFile source, double bytes, boolean isRepaired, double purge
                                     details.deletedRowCount() * mortalShare,
                                     purgeableShare));
         }
-        return new FileSlice(
-                source, sum(tables, TableCounts::bytes), isRepaired, purgeableBytes, tables);
+        return new FileSlice(source, sum(tables, TableCounts::bytes), isRepaired, purgeableBytes, tables);
     }
 
     /** Goes by the lowest horizon, or one range that lags would make the same rewrite look worthwhile every time. */
@@ -105,7 +106,9 @@ record FileSlice(LiveFile source, double bytes, boolean isRepaired, double purge
         int stride = Math.ceilDiv(lastRange + 1 - firstRange, MAX_SAMPLED_RANGE_COUNT);
         var sample = new int[Math.min(lastRange + 1 - firstRange, MAX_SAMPLED_RANGE_COUNT)];
         int count = 0;
-        for (int range = ranges.nextSetBit(firstRange); range >= 0 && range <= lastRange; range = ranges.nextSetBit(range + stride)) {
+        for (int range = ranges.nextSetBit(firstRange);
+                range >= 0 && range <= lastRange;
+                range = ranges.nextSetBit(range + stride)) {
             sample[count++] = range;
         }
         return Arrays.copyOf(sample, count);
@@ -136,7 +139,9 @@ record FileSlice(LiveFile source, double bytes, boolean isRepaired, double purge
         var countsByTableId = new HashMap<Integer, List<TableCounts>>();
         for (FileSlice slice : slices) {
             for (TableCounts table : slice.tables) {
-                countsByTableId.computeIfAbsent(table.tableId(), _ -> new ArrayList<>()).add(table);
+                countsByTableId
+                        .computeIfAbsent(table.tableId(), _ -> new ArrayList<>())
+                        .add(table);
             }
         }
         return countsByTableId;

@@ -130,12 +130,14 @@ final class SpaceSurvey {
         largestFirst.sort(LARGEST_FIRST);
         for (FileSlice slice : largestFirst) {
             boolean isBase = slice.source().getRunId() == LiveFile.BASE_RUN
-                    && (base.isEmpty() || base.stream().noneMatch(larger -> slice.source().overlaps(larger.source())));
+                    && (base.isEmpty()
+                            || base.stream().noneMatch(larger -> slice.source().overlaps(larger.source())));
             (isBase ? base : newer).add(slice);
         }
         if (areAvailable(base)) {
             var mergeable = new ArrayList<>(newer);
-            mergeable.removeIf(slice -> !isAvailable(slice.source()) || !(slice.isRepaired() || input.space().isScarce()));
+            mergeable.removeIf(slice -> !isAvailable(slice.source())
+                    || !(slice.isRepaired() || input.space().isScarce()));
             proposeMerge(span, base, mergeable);
         }
         // A tombstone goes only together with all that it deletes.

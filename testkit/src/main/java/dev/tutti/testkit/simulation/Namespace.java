@@ -34,7 +34,7 @@ final class Namespace {
     }
 
     final NavigableSet<Path> directories = new TreeSet<>();
-    
+
     /** In no particular order. */
     final Map<Path, Inode> files = new HashMap<>();
 
