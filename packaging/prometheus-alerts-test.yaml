@@ -16,6 +16,14 @@ tests:
         eval_time: 5m
         exp_samples:
           - {labels: '{alertname="TuttiNodeDown",instance="down"}', value: 1}
+    alert_rule_test:
+      - alertname: TuttiNodeDown
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: tutti, instance: down, severity: warning}
+            exp_annotations:
+              summary: 'The node does not answer. Restart, replace or remove it.'
+              runbook: docs/operate/runbook/node-down.md
 
   - name: a quorum is lost in the view of every node
     interval: 1m

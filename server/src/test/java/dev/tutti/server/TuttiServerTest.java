@@ -206,7 +206,8 @@ class TuttiServerTest {
 
     @Test
     void exportsEveryMetricThatTheDocumentationAndAlertRulesName() throws IOException {
-        String text = Files.readString(Path.of("../docs/operate/monitor.md"))
+        String text = Files.readString(Path.of("../docs/reference/metrics.md"))
+                + Files.readString(Path.of("../docs/operate/monitor.md"))
                 + Files.readString(Path.of("../packaging/prometheus-alerts.yaml"));
         // This node has no certificate, and the snapshot command writes its own metric.
         List<String> names = Pattern.compile("\\b(tutti|process|jvm)_(?!certificate|snapshot)[a-z_]+")

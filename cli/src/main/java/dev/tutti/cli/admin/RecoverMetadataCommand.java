@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
         name = "recover-metadata",
         description = {
             "Override: continue after the permanent loss of a majority of metadata acceptors.",
-            "The lost acceptors must never start again with their disks. See docs/operate/runbook/README.md."
+            "The lost acceptors must never start again with their disks. See docs/operate/runbook/no-metadata-majority.md."
         })
 public final class RecoverMetadataCommand extends AdminCommand {
     @Option(

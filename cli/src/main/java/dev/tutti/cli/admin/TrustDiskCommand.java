@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
         name = "trust-disk",
         description = {
             "Override: let a restarted node answer and vote although nothing confirms its disk.",
-            "It needs --not-restored, --accept-data-loss or both, and fails if it leaves ranges waiting. See docs/operate/runbook/README.md."
+            "It needs --not-restored, --accept-data-loss or both, and fails if it leaves ranges waiting. See docs/operate/runbook/trust-disk.md."
         })
 public final class TrustDiskCommand extends AdminCommand {
     /** A node that has just started lists a dead peer as up until its probes of that peer have failed. */

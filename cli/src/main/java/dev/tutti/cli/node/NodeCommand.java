@@ -33,7 +33,7 @@ public final class NodeCommand extends Subcommand {
     @Option(
             names = "--seeds",
             paramLabel = "ADDRESS[,ADDRESS]",
-            description = "The nodes to join through. The first founds the cluster once all of them report empty.")
+            description = "The nodes to join through. For a new cluster, start all of them and run 'tutti found'.")
     @Nullable
     String seeds;
 
