@@ -18,7 +18,6 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -42,19 +41,19 @@ class DataModellingGuideTest {
     @Test
     void modelsLoseNoEditAndApplyNoneTwice() throws Exception {
         try (TestCluster cluster = TestCluster.start("data-modelling", 3);
-                CqlSession session = cluster.connect(1);
-                var executor = Executors.newFixedThreadPool(CLIENT_COUNT)) {
+                CqlSession session = cluster.connect(1)) {
             var store = new ListenerStore(session);
             store.createSchema();
             store.createPlaylist(KEY, List.of());
             var lossyStore = new ListenerStore(injectResponseLoss(session));
 
             var clients = CompletableFuture.allOf(IntStream.range(0, CLIENT_COUNT)
-                    .mapToObj(_ -> CompletableFuture.runAsync(() -> runClient(lossyStore), executor))
+                    .mapToObj(_ -> CompletableFuture.runAsync(() -> runClient(lossyStore), Thread::startVirtualThread))
                     .toArray(CompletableFuture[]::new));
             TestCluster.awaitCondition("a third of the steps have begun")
                     .until(() -> nextStep.get() >= STEP_COUNT / 3 || clients.isDone());
             cluster.killNodes(2);
+            TestCluster.awaitCondition("all clients have finished").until(clients::isDone);
             clients.join();
 
             assertFinalState(store);
