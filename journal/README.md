@@ -58,6 +58,7 @@
 - [An override says what it risks](design/override-confirmations.md)
 - [Packet loss between nodes](design/packet-loss.md)
 - [Placement](design/placement.md)
+- [The guide's model of a playlist](design/playlist-model.md)
 - [Prepared statements after a schema change](design/prepared-statement-ids.md)
 - [The second replica answers from memory](design/read-confirmation.md)
 - [Reads as plan, load and merge](design/read-plan.md)
