@@ -67,7 +67,7 @@ public final class Failures {
                 details.writeInt(receivedCount).writeInt(requiredCount).writeBytes(detailsSuffix);
                 yield new CqlException(timeoutCode, messagePrefix + message, details.toByteArray());
             }
-            case RequestFailure.Failed(int requiredCount, int receivedCount, int failureCount, String message) -> {
+            case RequestFailure.Failed(int requiredCount, int receivedCount, int failureCount, String message, _) -> {
                 details.writeInt(receivedCount).writeInt(requiredCount).writeInt(failureCount);
                 yield new CqlException(
                         failureCode,

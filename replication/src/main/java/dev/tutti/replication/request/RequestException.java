@@ -4,7 +4,15 @@ package dev.tutti.replication.request;
 public final class RequestException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    RequestException(String message) {
-        super(message);
+    private final boolean isOverload;
+
+    RequestException(RequestFailure failure) {
+        super(failure.message());
+        isOverload = failure.isOverload();
+    }
+
+    /** See {@link RequestFailure#isOverload}. */
+    public boolean isOverload() {
+        return isOverload;
     }
 }

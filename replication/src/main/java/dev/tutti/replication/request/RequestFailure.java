@@ -10,6 +10,11 @@ public sealed interface RequestFailure {
         return this instanceof TimedOut || this instanceof Failed;
     }
 
+    /** Returns whether the coordinator or a replica refused the request for lack of capacity. */
+    default boolean isOverload() {
+        return this instanceof Overloaded;
+    }
+
     /** Returns the failure of a larger request, which may have had an effect because of earlierEffect. */
     default RequestFailure toUnknownOutcome(String earlierEffect) {
         return isOutcomeUnknown()
@@ -18,7 +23,8 @@ public sealed interface RequestFailure {
                         this instanceof Unavailable refusal ? refusal.requiredCount() : 1,
                         0,
                         1,
-                        earlierEffect + " and one was refused: " + message());
+                        earlierEffect + " and one was refused: " + message(),
+                        isOverload());
     }
 
     /** Nothing was sent: too few replicas are alive. */
@@ -54,5 +60,10 @@ public sealed interface RequestFailure {
     record TimedOut(int requiredCount, int receivedCount, String message) implements RequestFailure {}
 
     /** Outcome unknown: so many replicas refused or disconnected that the consistency level cannot be reached. */
-    record Failed(int requiredCount, int receivedCount, int failureCount, String message) implements RequestFailure {}
+    record Failed(int requiredCount, int receivedCount, int failureCount, String message, boolean isOverload)
+            implements RequestFailure {
+        public Failed(int requiredCount, int receivedCount, int failureCount, String message) {
+            this(requiredCount, receivedCount, failureCount, message, false);
+        }
+    }
 }

@@ -22,6 +22,6 @@ public final class RequestFuture<T> implements RequestCallback<T> {
 
     @Override
     public void onFailure(RequestFailure failure) {
-        result.completeExceptionally(new RequestException(failure.message()));
+        result.completeExceptionally(new RequestException(failure));
     }
 }

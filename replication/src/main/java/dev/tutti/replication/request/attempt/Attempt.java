@@ -210,7 +210,8 @@ public abstract class Attempt extends QuorumTracker implements ReplicaResponder 
                 group.requiredCount(),
                 group.countReplicas(getSucceededMask()),
                 Integer.bitCount(getFailedMask()),
-                request.describeShortfall(cause));
+                request.describeShortfall(cause),
+                refusal == ReplicaStatus.OVERLOADED);
     }
 
     final void expire() {

@@ -39,7 +39,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class BatchReplayer implements InternalTableScanner.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(BatchReplayer.class);
-    private static final int MAX_IN_FLIGHT_COUNT = 32;
     private static final int CHECKS_PER_TIMEOUT = 4;
 
     /** A replay holds the entry as it was read, as mutations, encoded again, and as rows. */
@@ -60,6 +59,7 @@ public final class BatchReplayer implements InternalTableScanner.Listener {
 
     private final Set<PartitionKey> inFlightKeys = new HashSet<>();
     private final Map<PartitionKey, Long> expirySecondsByAbandonedKey = new HashMap<>();
+    private final ReplayLimit limit = new ReplayLimit();
     private long replayedCount;
     private boolean isCheckQueued;
 
@@ -72,6 +72,7 @@ public final class BatchReplayer implements InternalTableScanner.Listener {
     public void start() {
         coordinator.context.replica.setBatchLogListener(this::recordWrite);
         shard.loop().scheduleRepeatedly(timeoutNanos / CHECKS_PER_TIMEOUT, this::startDueReplays);
+        shard.loop().scheduleRepeatedly(timeoutNanos, limit::increase);
     }
 
     public BatchStatistics getStatistics() {
@@ -136,7 +137,7 @@ public final class BatchReplayer implements InternalTableScanner.Listener {
                         && nowNanos - entry.getValue().sinceNanos
                                 >= timeoutNanos + findReplicaIndex(entry.getKey()) * timeoutNanos / 2)
                 .map(Map.Entry::getKey)
-                .limit(MAX_IN_FLIGHT_COUNT - inFlightKeys.size())
+                .limit(Math.max(0, limit.getCount() - inFlightKeys.size()))
                 .toList();
         inFlightKeys.addAll(dueKeys);
         dueKeys.forEach(this::startReplay);
@@ -158,6 +159,7 @@ public final class BatchReplayer implements InternalTableScanner.Listener {
     private void startReplay(PartitionKey key) {
         OpenEntry entry = Objects.requireNonNull(openEntries.get(key));
         long timestamp = entry.timestamp;
+        int startLimit = limit.getCount();
         CompletableFuture<Boolean> needsReplay =
                 findReplicaIndex(key) < 0 ? CompletableFuture.completedFuture(false) : checkLocalCopy(key);
         shard.loop()
@@ -169,12 +171,15 @@ public final class BatchReplayer implements InternalTableScanner.Listener {
                             }
                             return isNeeded ? replay(key) : CompletableFuture.completedFuture(null);
                         })
-                        .exceptionallyCompose(failure -> ignoreRequestFailure(key, Futures.unwrap(failure)))
+                        .exceptionallyCompose(failure -> handleFailure(key, startLimit, Futures.unwrap(failure)))
                         .thenRunAsync(() -> finishReplay(key), shard.loop()));
     }
 
-    private static CompletableFuture<Void> ignoreRequestFailure(PartitionKey key, Throwable failure) {
+    private CompletableFuture<Void> handleFailure(PartitionKey key, int startLimit, Throwable failure) {
         LOGGER.debug("The replay of batch {} has failed: {}", key, failure.getMessage());
+        if (failure instanceof RequestException refusal && refusal.isOverload()) {
+            limit.recordOverload(startLimit);
+        }
         return failure instanceof RequestException || failure instanceof StorageException
                 ? CompletableFuture.completedFuture(null)
                 : CompletableFuture.failedFuture(failure);
@@ -186,7 +191,7 @@ public final class BatchReplayer implements InternalTableScanner.Listener {
         if (entry != null) {
             postponeReplay(key, entry);
         }
-        if (inFlightKeys.size() <= MAX_IN_FLIGHT_COUNT / 2 && !isCheckQueued) {
+        if (inFlightKeys.size() <= limit.getCount() / 2 && !isCheckQueued) {
             isCheckQueued = true;
             shard.loop().executeBackground("replay batches", () -> {
                 isCheckQueued = false;

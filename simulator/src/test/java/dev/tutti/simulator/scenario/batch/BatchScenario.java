@@ -39,7 +39,11 @@ final class BatchScenario {
     private Predicate<Message> dropFilter = _ -> false;
 
     BatchScenario(int firstGraceSeconds, boolean allowsSilentNodes) {
-        scenario = new Scenario(1, 3, 3);
+        this(new Scenario(1, 3, 3), firstGraceSeconds, allowsSilentNodes);
+    }
+
+    BatchScenario(Scenario scenario, int firstGraceSeconds, boolean allowsSilentNodes) {
+        this.scenario = scenario;
         simulation = scenario.simulation;
         cluster = scenario.cluster;
         coordinator = scenario.getNode(0);
