@@ -71,6 +71,11 @@ record DirectoryTarget(
     }
 
     @Override
+    public boolean isResumable() {
+        return true;
+    }
+
+    @Override
     public void recordProgress(SnapshotManifest manifest) throws IOException {
         manifest.writeDurably(directory.getIncompleteManifest());
     }

@@ -33,9 +33,6 @@ public final class SnapshotBatches {
     /** A retention counts as ended this long before its expiry, which each node judges by its own clock. */
     private static final long EXPIRY_MARGIN_MICROS = TimeUnit.MINUTES.toMicros(10);
 
-    /** Exceeds the difference between the cluster clocks of two nodes. */
-    private static final long START_MARGIN_MICROS = TimeUnit.MINUTES.toMicros(1);
-
     public record RetentionRequest(String snapshotId) {}
 
     /** @param epoch differs from that of the previous request if batches were not retained all the time since */
@@ -98,7 +95,7 @@ public final class SnapshotBatches {
                                     SnapshotPlanner.requireKeyspace(metadata, request.keyspace())
                                             .id(),
                                     findRetention(metadata, request.snapshotId())
-                                            .map(retention -> retention.startMicros() - START_MARGIN_MICROS)
+                                            .map(BatchRetention::computeExpirySeconds)
                                             .orElse(Long.MIN_VALUE),
                                     position == null ? null : PartitionKey.readFrom(new ByteReader(position)))
                             .readPage();

@@ -142,6 +142,11 @@ public final class BucketTarget implements SnapshotTarget {
 
     /** A repeated command captures anew, so that its snapshot has the writes since this attempt. It shares the uploads. */
     @Override
+    public boolean isResumable() {
+        return false;
+    }
+
+    @Override
     public void recordProgress(SnapshotManifest manifest) {
         lease.requireNotLost();
     }

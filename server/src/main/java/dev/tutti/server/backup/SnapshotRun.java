@@ -98,6 +98,19 @@ public final class SnapshotRun {
     }
 
     public SnapshotManifest execute() throws IOException {
+        try {
+            saveSnapshot();
+        } catch (IOException | RuntimeException e) {
+            if (!target.isResumable()) {
+                releaseBatches();
+            }
+            throw e;
+        }
+        releaseBatches();
+        return manifest;
+    }
+
+    private void saveSnapshot() throws IOException {
         do {
             captureRangesAndBatches();
             listener.beginCopy(manifest.getSizeBytes());
@@ -109,10 +122,6 @@ public final class SnapshotRun {
         } while (!manifest.listMissingRanges().isEmpty());
         applyLatestSchema();
         target.completeSnapshot(manifest, copiedBytes.get());
-        if (manifest.batches() != null) {
-            releaseBatches();
-        }
-        return manifest;
     }
 
     private void captureRangesAndBatches() throws IOException {
@@ -172,11 +181,14 @@ public final class SnapshotRun {
     }
 
     private void releaseBatches() {
+        if (manifest.batches() == null) {
+            return;
+        }
         try {
             var _ = callAnyNode(AdminEndpoint.RELEASE_BATCHES, new RetentionRequest(manifest.id()));
         } catch (AdminException | SnapshotException e) {
             LOGGER.warn(
-                    "The snapshot is complete, but the cluster retains finished batches for up to two hours: {}",
+                    "The snapshot has ended, but the cluster retains finished batches for up to two hours: {}",
                     e.getMessage());
         }
     }

@@ -25,7 +25,10 @@ public interface SnapshotTarget {
     /** Stores and verifies a page of {@link SavedBatches}, and returns its name as the manifest lists it. */
     String saveBatchPage(String name, byte[] content) throws IOException;
 
-    /** Lets a repeated command continue with the manifest, if this kind of target supports that. */
+    /** Returns whether a repeated command continues a snapshot that has failed. */
+    boolean isResumable();
+
+    /** Lets a repeated command continue with the manifest, if {@link #isResumable}. */
     void recordProgress(SnapshotManifest manifest) throws IOException;
 
     /** Makes the snapshot complete. All its parts are saved. */

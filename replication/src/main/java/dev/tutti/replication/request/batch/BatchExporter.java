@@ -34,7 +34,8 @@ public final class BatchExporter {
 
     private final BatchCoordinator coordinator;
     private final int logTableId;
-    private final long minFinishMicros;
+    private final long minExpirySeconds;
+    private final FinishedEntryDeleter deleter;
     private final long startNanos;
     private final List<Mutation> mutations = new ArrayList<>();
     private final Queue<ListedPartition> listedEntries = new ArrayDeque<>();
@@ -42,11 +43,15 @@ public final class BatchExporter {
     private @Nullable PartitionKey lastKey;
     private long byteCount;
 
-    /** @param minFinishMicros the batches that were finished before it are left out */
+    /**
+     * @param minExpirySeconds that of the snapshot's retention. A finished entry that expires earlier is left out: its
+     *     coordinator lacked the retention, so all its mutations precede all captures.
+     */
     public BatchExporter(
-            BatchCoordinator coordinator, int keyspaceId, long minFinishMicros, @Nullable PartitionKey afterKey) {
+            BatchCoordinator coordinator, int keyspaceId, long minExpirySeconds, @Nullable PartitionKey afterKey) {
         this.coordinator = coordinator;
-        this.minFinishMicros = minFinishMicros;
+        this.minExpirySeconds = minExpirySeconds;
+        deleter = new FinishedEntryDeleter(coordinator);
         logTableId = InternalTable.BATCH_LOG.getTableId(keyspaceId);
         startNanos = coordinator.context.shard.getMonotonicNanos();
         nextScan = new RangeScanCommand(
@@ -71,6 +76,7 @@ public final class BatchExporter {
                                         && (lastKey == null
                                                 || (byteCount < TARGET_PAGE_BYTES
                                                         && shard.getMonotonicNanos() - startNanos < MAX_PAGE_NANOS))))
+                .thenCompose(_ -> deleter.deleteEntries())
                 .thenApply(_ -> new Page(mutations, isExhausted() ? null : lastKey));
     }
 
@@ -87,6 +93,7 @@ public final class BatchExporter {
         ConsistencyLevel consistency = findConsistency(new PartitionKey(logTableId, scan.firstToken(), Bytes.EMPTY));
         return RequestFuture.<PartitionPage>startRequest(
                         callback -> coordinator.data.listPartitions(scan, consistency, callback))
+                .thenCombine(deleter.deleteEntries(), (page, _) -> page)
                 .thenAccept(page -> {
                     listedEntries.addAll(page.partitions());
                     nextScan = page.next();
@@ -100,9 +107,12 @@ public final class BatchExporter {
         CompletableFuture<Optional<BatchRows.Header>> found = result == null
                 ? reader.readHeader()
                 : CompletableFuture.completedFuture(reader.decodeFirstRows(result.rows()));
-        return found.thenCompose(header -> header.filter(this::isExported)
+        return found.thenCompose(header -> {
+                    header.ifPresent(present -> deleter.addIfUnretained(listed.key(), present));
+                    return header.filter(this::isExported)
                         .map(reader::readEntry)
-                        .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty())))
+                        .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
+                })
                 .thenAccept(entry -> entry.map(BatchEntry::mutations)
                         .orElse(List.of())
                         .forEach(mutation -> {
@@ -117,6 +127,6 @@ public final class BatchExporter {
 
     private boolean isExported(BatchRows.Header header) {
         return header.state().needsReplay()
-                || (header.state() == BatchState.FINISHED && header.timestamp() >= minFinishMicros);
+                || (header.state() == BatchState.FINISHED && header.expirySeconds() >= minExpirySeconds);
     }
 }

@@ -2,6 +2,7 @@ package dev.tutti.simulator.scenario.snapshot;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.cluster.metadata.InternalTable;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.snapshot.PartFloors;
 import dev.tutti.replication.snapshot.SnapshotBatches;
@@ -13,6 +14,7 @@ import dev.tutti.replication.snapshot.SnapshotProtocol.PageImportRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.RestoreTarget;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Table;
 import dev.tutti.simulator.batch.BatchWorkload;
+import dev.tutti.simulator.cluster.InternalTableInspector;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.scenario.Scenario;
@@ -24,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -113,6 +116,43 @@ class BatchSnapshotTest {
 
         assertThat(exportBatches()).isEmpty();
         assertThat(retainBatches()).isGreaterThan(epoch);
+    }
+
+    @Test
+    void deletesTheEntriesOfACompletedSnapshotWithoutExportingThemAgain() {
+        var _ = retainBatches();
+        scenario.executeStatement(client, BATCH);
+        scenario.simulation.await(saver.call(node -> node.getSnapshotBatches().releaseBatches(SNAPSHOT)));
+        scenario.converge();
+        scenario.simulation.runFor(Duration.ofSeconds(1));
+        var _ = retainBatches();
+        assertThat(findEntry()).isPresent();
+
+        assertThat(exportBatches()).isEmpty();
+
+        scenario.converge();
+        assertThat(findEntry()).isEmpty();
+    }
+
+    @Test
+    void keepsTheEntriesThatAnEarlierSnapshotStillNeeds() {
+        var _ = retainBatches();
+        scenario.executeStatement(client, BATCH);
+        scenario.simulation.runFor(Duration.ofSeconds(2));
+        var later = new RetentionRequest("2");
+        scenario.simulation.await(saver.call(node -> node.getSnapshotBatches().retainBatches(later)));
+        var request = new ExportRequest(later.snapshotId(), SimulatedCluster.KEYSPACE, driver.catalog.tables(), null);
+
+        ExportedPage laterPage =
+                scenario.simulation.await(saver.call(node -> node.getSnapshotBatches().exportBatches(request)));
+
+        scenario.converge();
+        assertThat(laterPage.mutations()).isEmpty();
+        assertThat(exportBatches()).isNotEmpty();
+    }
+
+    private Optional<String> findEntry() {
+        return InternalTableInspector.findCell(scenario.cluster, InternalTable.BATCH_LOG, _ -> true);
     }
 
     @Test
