@@ -43,3 +43,7 @@ The transactions ran once each in the same sitting. Their warm-ups had errors wh
 | Conditional updates on one key, in seconds 10 to 20 | 5,695 | 7 |
 
 The first two met cold nodes at a fixed rate. The third had only 32 requests in flight, so a cold start does not explain it.
+
+A later attempt to repeat the third ran on three shared CPUs, and had no error in 40 s. Stopping one node for 3 s gave 691 to 811 `Overloaded` errors at about 2,500 answers per second, and once a `WriteTimeout`.
+Stopping all three gave 7,766. The cause of those errors is deliberate: [for 1 s after such a pause](../bugs/clocks/deadline-during-pause.md), a node refuses conditional writes, and a closed loop sends the next one at once.
+The original counts fit such a pause at 13,600 answers per second. That run's logs were not kept, so the pause is an inference, and its cause is unknown.

@@ -38,7 +38,7 @@ No secret appeared for a wrong key, or for credentials inside a URL or `backup.e
 ## Open leads
 
 - If each snapshot takes longer than `backup.interval`, a node can keep its warning of a failed snapshot after other nodes have completed later ones. This was seen with the interval of 4 s.
-- A batch that finishes during a snapshot stays in the batch log for two hours, and each later snapshot scans all of them. A failed attempt in a bucket does not end its retention, so all batches of two hours then stay.
+- Since fixed: [retained batches made later snapshots slower](../bugs/snapshots/retained-batches-slow-snapshots.md).
   With continuous snapshots under 4,350 batches per second, a snapshot grew from 8 s to 26 s within 100 s. With those 435,000 entries and no load, it took 7.5 s. No run used the default interval.
 - By the code, a replica whose bucket or mount hangs delays each batch by 10 s, because the coordinator waits for all replicas that are up.
 - By the code, a part with more than 16 overlapping files exceeds the page cache of `BucketFileSystem`.
