@@ -403,6 +403,7 @@
 - [A restore exited with 0 without completing its tables](bugs/snapshots/restore-stale-completion.md)
 - [A snapshot with a large deleted partition did not restore from a slow mount](bugs/snapshots/restore-timeout-on-deleted-data.md)
 - [A node whose clock was ahead restored no rows with a TTL](bugs/snapshots/restore-wrong-clock-omits-rows.md)
+- [Retained batches made later snapshots slower](bugs/snapshots/retained-batches-slow-snapshots.md)
 - [After two changes of `shards`, snapshots failed and deletes freed no space](bugs/snapshots/snapshot-after-resharding.md)
 - [A second command destroyed a snapshot that the first had reported as saved](bugs/snapshots/snapshot-concurrent-commands.md)
 - [A continued snapshot ignored `--keyspace`](bugs/snapshots/snapshot-continued-other-keyspace.md)

@@ -21,8 +21,7 @@ public record RetainBatches(String snapshotId, long durationMicros) implements M
         retentions.removeIf(retention ->
                 retention.snapshotId().equals(snapshotId) || retention.expiryMicros() < builder.confirmedMicros);
         if (durationMicros > 0) {
-            retentions.add(new BatchRetention(
-                    snapshotId, builder.epoch, builder.latestMicros + durationMicros));
+            retentions.add(new BatchRetention(snapshotId, builder.epoch, builder.latestMicros + durationMicros));
         }
         // A snapshot that loses its retention captures its ranges again.
         if (retentions.size() > MAX_RETENTION_COUNT) {

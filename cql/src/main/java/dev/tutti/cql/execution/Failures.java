@@ -67,7 +67,12 @@ public final class Failures {
                 details.writeInt(receivedCount).writeInt(requiredCount).writeBytes(detailsSuffix);
                 yield new CqlException(timeoutCode, messagePrefix + message, details.toByteArray());
             }
-            case RequestFailure.Failed(int requiredCount, int receivedCount, int failureCount, String message, _) -> {
+            case RequestFailure.Failed(
+                    int requiredCount,
+                    int receivedCount,
+                    int failureCount,
+                    String message,
+                    boolean _) -> {
                 details.writeInt(receivedCount).writeInt(requiredCount).writeInt(failureCount);
                 yield new CqlException(
                         failureCode,

@@ -110,8 +110,8 @@ public final class BatchExporter {
         return found.thenCompose(header -> {
                     header.ifPresent(present -> deleter.addIfUnretained(listed.key(), present));
                     return header.filter(this::isExported)
-                        .map(reader::readEntry)
-                        .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
+                            .map(reader::readEntry)
+                            .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
                 })
                 .thenAccept(entry -> entry.map(BatchEntry::mutations)
                         .orElse(List.of())

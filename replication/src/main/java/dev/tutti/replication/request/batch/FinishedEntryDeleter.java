@@ -29,9 +29,11 @@ final class FinishedEntryDeleter {
         List<BatchRetention> retentions = coordinator.getMetadata().getBatchRetentions();
         if (header.state() == BatchState.FINISHED
                 && !retentions.isEmpty()
-                && retentions.stream().allMatch(retention -> header.expirySeconds() < retention.computeExpirySeconds())) {
+                && retentions.stream()
+                        .allMatch(retention -> header.expirySeconds() < retention.computeExpirySeconds())) {
             long clusterMicros = coordinator.getTimeService().getClusterClock().getMicros();
-            deletions.add(new Mutation(logKey, BatchRows.encodeDeletion(Math.max(header.timestamp() + 1, clusterMicros))));
+            deletions.add(
+                    new Mutation(logKey, BatchRows.encodeDeletion(Math.max(header.timestamp() + 1, clusterMicros))));
         }
     }
 
@@ -47,8 +49,8 @@ final class FinishedEntryDeleter {
         new RequestGroup<Mutation, WriteAcknowledgement>(
                         coordinator.context.settings,
                         mutations,
-                        (deletion, answer) ->
-                                coordinator.data.write(deletion, time, ClockDependency.NONE, ConsistencyLevel.ONE, answer),
+                        (deletion, answer) -> coordinator.data.write(
+                                deletion, time, ClockDependency.NONE, ConsistencyLevel.ONE, answer),
                         () -> completion.complete(null),
                         _ -> completion.complete(null))
                 .start();

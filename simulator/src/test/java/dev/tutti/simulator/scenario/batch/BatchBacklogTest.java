@@ -67,8 +67,8 @@ class BatchBacklogTest {
                     .collect(Collectors.joining(", "));
             var _ = batches.start(
                     QUORUM,
-                    "BEGIN BATCH UPDATE " + SECOND_TABLE + " SET v = 1, padding = '" + "x".repeat(50)
-                            + "' WHERE k IN (" + keys + ") APPLY BATCH");
+                    "BEGIN BATCH UPDATE " + SECOND_TABLE + " SET v = 1, padding = '" + "x".repeat(50) + "' WHERE k IN ("
+                            + keys + ") APPLY BATCH");
         }
     }
 
@@ -90,7 +90,12 @@ class BatchBacklogTest {
                 tiny.reservedDiskBytes(),
                 tiny.maintenanceIntervalNanos());
         RequestSettings limits = settings.request();
-        var request = new RequestSettings(Duration.ofMillis(200), limits.minHedgeDelay(), limits.maxInFlightCount(), limits.maxInFlightBytes(), limits.maxHintBytes());
+        var request = new RequestSettings(
+                Duration.ofMillis(200),
+                limits.minHedgeDelay(),
+                limits.maxInFlightCount(),
+                limits.maxInFlightBytes(),
+                limits.maxHintBytes());
         return new ClusterLayout(
                 base.nodeCount(),
                 base.rackCount(),

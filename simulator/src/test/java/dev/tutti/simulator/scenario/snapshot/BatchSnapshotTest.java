@@ -143,8 +143,8 @@ class BatchSnapshotTest {
         scenario.simulation.await(saver.call(node -> node.getSnapshotBatches().retainBatches(later)));
         var request = new ExportRequest(later.snapshotId(), SimulatedCluster.KEYSPACE, driver.catalog.tables(), null);
 
-        ExportedPage laterPage =
-                scenario.simulation.await(saver.call(node -> node.getSnapshotBatches().exportBatches(request)));
+        ExportedPage laterPage = scenario.simulation.await(
+                saver.call(node -> node.getSnapshotBatches().exportBatches(request)));
 
         scenario.converge();
         assertThat(laterPage.mutations()).isEmpty();
