@@ -9,6 +9,6 @@ public final class UnreadableSectorException extends IOException {
 
     public UnreadableSectorException(Path file, long position) {
         super("cannot read " + file + " at position " + position
-                + " (I/O error); if the error persists, see \"Damaged disk\" in docs/operate/runbook/README.md");
+                + " (I/O error); if the error persists, see docs/operate/runbook/damaged-disk.md");
     }
 }
