@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
@@ -36,5 +37,25 @@ class AlertRulesTest {
                 .toList();
 
         assertThat(Files.readString(RULE_TESTS)).contains(expectedLabels);
+    }
+
+    @Test
+    void linksEveryAlertToARunbookPageThatNamesIt() throws IOException {
+        List<String> alerts = Pattern.compile("- alert: ")
+                .splitAsStream(Files.readString(RULES))
+                .skip(1)
+                .toList();
+
+        assertThat(alerts).isNotEmpty();
+        for (String alert : alerts) {
+            String name = alert.lines().findFirst().orElseThrow();
+            Matcher annotation = Pattern.compile("runbook: (\\S+)").matcher(alert);
+            assertThat(annotation.find())
+                    .as("%s has a runbook annotation", name)
+                    .isTrue();
+            Path page = Path.of("..", annotation.group(1));
+            assertThat(page).content().contains(name);
+            assertThat(page.resolveSibling("README.md")).content().contains(name);
+        }
     }
 }
