@@ -1,6 +1,6 @@
 # Runs of catch-up, repair and fills
 
-The full account of the runs that [the manual](../../docs/internals/catch-up.md) summarizes. Most are of commit 1441405 or shortly before.
+The full account of the runs that [the manual](../../docs/internals/performance.md#catch-up-and-repair) summarizes. Most are of commit 1441405 or shortly before.
 
 Unless stated, three nodes have two virtual CPUs (AMD EPYC) each and share one disk, rows have about 70 bytes, and each line
 is one run. A *busy* host ran other work that often put the healthy p99 above 5 ms, so its latencies are no test of that

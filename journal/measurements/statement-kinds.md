@@ -134,3 +134,7 @@ serves `zolt` too, but large values and concurrent scans slow it severely.
 |---|---|---|
 | Alone, with 95 MB in its memtables | 2.2 s | 4.4 s |
 | One of three, with 17 MB, on oversubscribed processors | 1 s | 20 s, of which 12 s were the [warm-up](../../docs/reference/configuration.md#warm-up) |
+
+## Large sets after fragments
+
+With rows stored as fragments, reading a whole set of 200,000 elements costs about 1.4 times as much as in release 0.1.0, and adding to it a seventieth.

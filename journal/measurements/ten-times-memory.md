@@ -150,3 +150,20 @@ No part is large enough to close the gap to 60 µs alone.
 
 Reclaim in the control group was the suspect for stalls near 100 ms. The kernel's tracepoints for 12 s of compaction at the limit showed 2,580 reclaims and no throttling.
 Background threads ran 2,561 of them, and the shards and the log none. So dropping compaction's pages from the cache was not built.
+
+## One node with read threads
+
+These runs preceded the loads through io_uring.
+
+One node on four vCPUs with 1.5 GiB for its process and the page cache together, and 540 million `zolt` rows, of which 5% to 7% were overwritten.
+Two clients ran `tutti bench --replication-factor 1 --listeners 6000000 --zipf 0 --no-preload` for 80 s or more.
+
+| | Files | Heap | Operations/s | CPU each | Disk reads per read |
+|---|---|---|---|---|---|
+| Tutti | 16.8 GB | 1 GiB | 35,000 | 104 µs | 1.2 |
+| Cassandra 5.0.9, on another machine of that type | 14 GB | 768 MiB | 14,700 | 260 µs | 3.2 |
+
+These figures are for read threads, where a third of the CPU time is the read system call. With io_uring, three nodes at 40,000 operations/s had
+[about half the p99](../design/direct-reads.md#measurements) that they had with threads.
+In the runs of the table, the processors are the limit. At 8,000 operations/s, p99 was 5 to 10 ms, with 2% to 6% steal.
+Under sustained uniform overwrites, a `zolt` read that misses the cache takes 1.4 to 1.5 blocks.

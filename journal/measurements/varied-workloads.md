@@ -3,7 +3,7 @@
 ## Problem
 
 On four schemas other than `zolt`, saturation was 4.6 to 16 times Cassandra's, 8.9 in the geometric mean. The targets were 20 in the mean
-and 10 on the worst seed of a drawn family. **Both are missed**; [workloads](../../docs/internals/workloads.md#drawn-schemas-and-mixes) has the result.
+and 10 on the worst seed of a drawn family. **Both are missed**; [workloads](../../docs/internals/performance.md#drawn-schemas-and-mixes) has the result.
 
 ## The generator
 

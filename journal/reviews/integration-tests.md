@@ -131,3 +131,9 @@ slow sync only widens the window.
 
 A test chose a random subnet whose first three nodes had free ports. Another fork's cluster passes that check while its
 nodes are starting or killed. A JVM now reserves a subnet by listening on its last address. No failure is known to have come from this.
+
+## On two processors
+
+The tightest test is `RingChangeTest`, which runs 13 JVMs and allows no timeout. From eight processors its nodes join
+without a warm-up, which is the harder case; with fewer they warm up first. On two processors of a host whose other
+processors were overloaded, it passed 8 runs of 8, each in about 130 s.
