@@ -36,3 +36,27 @@ changelog asks for version 4 before a rolling upgrade, so this is only a second 
 
 `RollingRestartTest.upgradesPreviousReleaseWithoutClientError` builds 052ba24f from the history, and upgrades three of its nodes one at
 a time under checked load. It takes one node back, and changes the schema through every node at each stage. The fixtures cover stored data.
+
+## Optional components
+
+Stored data of earlier commits may lack these components, so their readers must keep the fallback.
+
+| Component | In | If absent |
+|---|---|---|
+| `filtersRows`: the filters hold the row hashes of `FilterHashes` | A sorted file's summary | Filters exclude only partitions |
+| `compressionId` | A sorted file's summary | The file uses LZ4 |
+| `expiringValues` | A sorted file's summary | Estimated from its expiring rows |
+| `tableIds` | A manifest's damage report | All tables are affected |
+| `isLogCreated`; `isRecoverable` | A manifest's layout; its damaged blocks | A missing log is noticed only after the first flush; the block is not read again |
+| `hasUnconfirmedRollback` | A shard's history of starts | No rollback awaits the confirmation of the epoch |
+| `types`, `isInImportMode` | The metadata and `manifest.json` | No user-defined types; `import_mode = false` |
+| `protocolVersion`, or a value below 4 | A member in the metadata | The member counts as having offered version 4 |
+| `isMoveCancelled` | A member in the metadata | `cancel-move` reverses the state |
+| `pendingChanges`, `recentTruncations`, `intents`, `statementRecords`, `batchRetentions` | The metadata's schema | The list is empty |
+| `tuningValues`; `column` | A table's options; a column drop | No tuning option was set; the dropped column's kind and type are unknown |
+| `movePhase` | A replica set | A move is joint throughout |
+| `repeats` | A run of a keyspace's replica sets | No later run has the same value |
+| `clusterMicros`, `confirmedMicros` | Log entries and column drops of the metadata | The wall time counts |
+| `checksum`, the CRC32C of the other properties as compact JSON; `keyspaceNames`; `savesRoles` | `manifest.json` | Only the coverage of the ranges is checked, and an incomplete snapshot is not continued |
+| `timestampFloorMicros`; `columnDrops` | A table in `manifest.json` | The highest floor in the snapshot's parts counts; no column was dropped |
+| `name` | A snapshot's `parts/` | Only the part's files and ranges are compared with `manifest.json` |
