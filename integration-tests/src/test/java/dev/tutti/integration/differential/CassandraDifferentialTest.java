@@ -18,7 +18,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /**
  * Sends the same statements to a running Tutti and a running Cassandra 5, and requires equal metadata, rows and error
- * classes. It creates and drops keyspaces whose names start with {@code differential}. See docs/reference/cql.md.
+ * classes. It creates and drops keyspaces whose names start with {@code differential}. See docs/internals/testing.md.
  */
 @EnabledIfSystemProperty(named = "differential.cassandra", matches = ".+")
 class CassandraDifferentialTest {
