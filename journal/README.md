@@ -143,6 +143,7 @@
 - [Test of removals, replacements and the handover](reviews/removal-test.md)
 - [Test of large responses and quorum counting](reviews/responses-test.md)
 - [Independent review](reviews/review.md)
+- [The second independent check](reviews/second-independent-check.md)
 - [The simulator and what it found](reviews/simulator-findings.md)
 - [Test of data file version 3 and of direct reads](reviews/storage-read-path-test.md)
 - [Tests that excused a fault](reviews/test-exceptions.md)
