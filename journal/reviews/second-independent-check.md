@@ -78,7 +78,7 @@ The nodes' metrics show that the intended paths ran:
 | Batches finished by a replay | 4,327 |
 | Conditional writes recovered by a later round | 2,073 |
 | Counter cells folded | 8,987 |
-| Mismatches in sampled reads, and rows repaired by the audit | 0 |
+| Mismatches in sampled reads | 0 |
 
 ## Checks of the checker
 
