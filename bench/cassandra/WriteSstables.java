@@ -26,7 +26,8 @@ void main(String[] arguments) {
             .mapToObj(index -> selectGenerator(settings, new RingSlice(index, generatorCount)))
             .flatMapToLong(generator -> LongStream.range(0, generator.listenerCount()).map(generator::computePartitionKey))
             .mapToObj(key -> new Key(Murmur3Partitioner.instance.getToken(ByteBufferUtil.bytes(key)).token, key))
-            .collect(Collectors.groupingBy(key -> key.token() >> (Long.SIZE - SLICE_BITS)));
+            // Unsigned, because nodetool import silently skips a directory with a minus sign in its name.
+            .collect(Collectors.groupingBy(key -> key.token() >>> (Long.SIZE - SLICE_BITS)));
     slices.entrySet().parallelStream().forEach(slice -> {
         slice.getValue().sort(Comparator.comparingLong(Key::token));
         for (BenchTable table : COLUMNS.keySet()) {
