@@ -40,7 +40,7 @@ and the module's tests caught one mistake before it landed: a scripted edit had 
 | Move the short constructors of `SchemaChange` and the tiny settings into tests | About −50 | Tests of several modules use them, so each module would need a copy |
 | One class for the four delayed checks, such as `Activator` | About 0 | Their delays and end conditions differ |
 | Split `ClusterMember`, 451 lines | About +30 | It wires the protocols and hops to the control loop. Only its 60 lines about termination are a second job |
-| Split `RangeReplica`, 560 lines | About +40 | Its one job is the invariants between a replica's state and its HLC times. Two classes would share the setters that are now private |
+| Split `RangeReplica`, 560 lines | About +40 | Its one job is the invariants between a replica's state and its HLC times. Two classes would share the setters that are now private. Only the loops over its links moved out later, to `ReplicaLinks` |
 
 The line counts of rejected options are estimates. A larger cut needs a feature to go, such as timed disk proofs or hints.
 

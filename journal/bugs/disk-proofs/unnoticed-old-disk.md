@@ -13,7 +13,7 @@ needed only one peer's seal, and votes only a minute's wait.
 **Why no rule can be exact.** Run A: node 3 stops, node 1 stops, and both return from a power loss. Run B is the same, except that node 1 runs in between, takes writes
 with node 2, and is restored to its image. The disks and memories of nodes 1 and 3 are equal in both. Whatever answers in A answers wrongly in B.
 
-**Fix.** A restarted disk stores writes, answers and votes only once all peers have logged its start (`RangeReplica.isStartRecordedByAllPeers`; reads also need
+**Fix.** A restarted disk stores writes, answers and votes only once all peers have logged its start (`ReplicaLinks.isStartRecordedByAllPeers`; reads also need
 the pulls), or by the marker of this boot. `trust_timed_disk_proofs` keeps the voucher, the single peer's seal and the acceptors' third rule. It is off,
 because run B breaks the promises; it suits operators who never restore an image. Peers count while they are unconfirmed themselves, so a cluster whose nodes all return needs no operator.
 A fill on such a disk still needs only the acceptors and one seal, because no quorum relies on it alone.

@@ -27,7 +27,7 @@ final class LagTally {
         if (!isLagging && replica.isReady()) {
             return;
         }
-        int reachableCount = replica.countReachablePeers();
+        int reachableCount = replica.getLinks().countReachablePeers();
         needsUrgentRounds |= reachableCount == replica.getLinks().size() || !replica.isReady();
         if (reachableCount > 0 && replica.lagsBehindAllPeers(lagHlcTime)) {
             backlogCountsByKeyspaceId.incrementAndGet(replica.keyspace.keyspaceId);

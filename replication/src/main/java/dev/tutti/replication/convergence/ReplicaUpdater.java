@@ -158,7 +158,7 @@ final class ReplicaUpdater {
                 replica.advanceWatermarks(closedTimestampPublisher.getDurableClosedTimestamp());
             }
             if (context.settings().isEnabled()) {
-                replica.requirePullsOncePerStall(stallThresholdMicros);
+                replica.getLinks().requirePullsOncePerStall(stallThresholdMicros);
             }
             coverage.updateReplica(replica);
             boolean isPending = replica.hasPendingWork() || readiness.needsBootstrap(replica);

@@ -95,7 +95,8 @@ public final class ReadinessTracker {
     private void promoteReplica(RangeReplica replica, long requiredHlcTime, long lagHlcTime) {
         boolean needsBootstrap = needsBootstrap(replica);
         if (!replica.isReady() && replica.getPhase() != Phase.BOOTSTRAPPING) {
-            if (replica.isStartRecordedByAllPeers() && ReadinessRules.isConfirmedByAllPeers(replica, requiredHlcTime)) {
+            if (replica.getLinks().isStartRecordedByAllPeers()
+                    && ReadinessRules.isConfirmedByAllPeers(replica, requiredHlcTime)) {
                 confirmReplica(replica);
             } else if (replica.getState() == ReplicaState.UNCONFIRMED) {
                 markProvisionalIfProven(replica, requiredHlcTime);

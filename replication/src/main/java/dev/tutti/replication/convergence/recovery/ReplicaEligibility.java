@@ -181,7 +181,7 @@ public record ReplicaEligibility(ReplicaTable table, RollbackDetector rollbacks)
         }
         flags |= SourceFlags.PULLABLE | (replica.isCovered() ? SourceFlags.COVERED : 0);
         if (phase != Phase.REBUILDING
-                && (replica.isReady() || replica.isCheckedByAllObservers())
+                && (replica.isReady() || replica.getLinks().isCheckedByAllObservers())
                 && !mayHaveLostOnlyEpochApplication(replica)) {
             flags |= SourceFlags.INTACT;
         }
@@ -202,7 +202,7 @@ public record ReplicaEligibility(ReplicaTable table, RollbackDetector rollbacks)
         return !table.isAwaitingEpochConfirmation(replica)
                 && (replica.getPhase() != Phase.WHOLE
                         || rollbacks.trustsTimedProofs()
-                        || replica.isStartRecordedByAllPeers()
+                        || replica.getLinks().isStartRecordedByAllPeers()
                         || mayDisregardLearners(replica)
                         || mayRelyOnExclusion(replica));
     }

@@ -56,7 +56,7 @@ public final class RangeReplica {
     private int row;
     private ReplicaState state;
     private ReplicaSet replicaSet;
-    private List<ReplicaLink> links = List.of();
+    private ReplicaLinks links = ReplicaLinks.NONE;
 
     /** In {@link Step#DISCARD}: whether storage may hold anything for the range. */
     private boolean mayHoldAtoms;
@@ -309,12 +309,7 @@ public final class RangeReplica {
 
     /** Returns whether the replica waits for anything that rounds alone cannot do. */
     public boolean hasPendingWork() {
-        for (int index = 0; index < links.size(); index++) {
-            if (links.get(index).needsPull()) {
-                return true;
-            }
-        }
-        return !isReady();
+        return links.needsPull() || !isReady();
     }
 
     /** Sets whether {@link KeyspaceReplicas#listWaitingOrLagging} includes the replica although it does not lag. */
@@ -364,8 +359,7 @@ public final class RangeReplica {
         row = newRow;
     }
 
-    /** Returns one link per other member. The list is never modified. */
-    public List<ReplicaLink> getLinks() {
+    public ReplicaLinks getLinks() {
         return links;
     }
 
@@ -374,52 +368,10 @@ public final class RangeReplica {
         replaceLinks(peers, _ -> false, random);
     }
 
-    /** Keeps the links that satisfy isKept and whose peers are among peers, and creates the others. */
+    /** See {@link ReplicaLinks#replace}. */
     void replaceLinks(List<PeerShard> peers, Predicate<ReplicaLink> isKept, RandomGenerator random) {
-        var newLinks = new ReplicaLink[peers.size()];
-        for (ReplicaLink link : links) {
-            int index = peers.indexOf(link.peer);
-            if (index >= 0 && isKept.test(link)) {
-                link.recordVersionChange();
-                newLinks[index] = link;
-            } else {
-                link.retire();
-            }
-        }
-        for (int index = 0; index < newLinks.length; index++) {
-            if (newLinks[index] == null) {
-                newLinks[index] = new ReplicaLink(this, peers.get(index), keyspace.createImportToken(random));
-            }
-        }
-        links = List.of(newLinks);
+        links = links.replace(peers, isKept, peer -> new ReplicaLink(this, peer, keyspace.createImportToken(random)));
         total.replaceSalt(random);
-    }
-
-    public int countReachablePeers() {
-        int count = 0;
-        for (ReplicaLink link : links) {
-            count += link.peer.isReachable() ? 1 : 0;
-        }
-        return count;
-    }
-
-    /** Returns whether every peer that is not declared dead has checked the disk and durably recorded this start. */
-    public boolean isStartRecordedByAllPeers() {
-        for (ReplicaLink link : links) {
-            if (!link.peer.hasRecordedStart() && !link.peer.isDeclaredDead()) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    public boolean isCheckedByAllObservers() {
-        for (ReplicaLink link : links) {
-            if (!link.peer.hasCheckedDisk() && !link.peer.isDeclaredDead()) {
-                return false;
-            }
-        }
-        return true;
     }
 
     // Exclusion.
@@ -537,21 +489,9 @@ public final class RangeReplica {
         return getStep() == Step.ROUNDS ? getCompleteHlcTime() : getDiscardBound();
     }
 
-    /** Returns whether every link is further behind than HLC time, as when this replica was the one away. */
+    /** See {@link ReplicaLinks#lagsBehindAllPeers}. */
     public boolean lagsBehindAllPeers(long hlcTime) {
-        for (ReplicaLink link : links) {
-            if (link.getProgressHlcTime() >= hlcTime) {
-                return false;
-            }
-        }
-        return !links.isEmpty();
-    }
-
-    /** See {@link ReplicaLink#requirePullOncePerStall}. */
-    public void requirePullsOncePerStall(long thresholdMicros) {
-        for (int index = 0; index < links.size(); index++) {
-            links.get(index).requirePullOncePerStall(thresholdMicros);
-        }
+        return links.lagsBehindAllPeers(hlcTime);
     }
 
     /** Makes purging wait until the watermark has passed HLC time. */
