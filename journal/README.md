@@ -303,6 +303,7 @@
 - [`decommission` succeeded while the node still held its ranges](bugs/membership/decommission-new-address.md)
 - [`decommission --host A B` removed A too](bugs/membership/decommission-removes-host.md)
 - [A delayed TRUNCATE deleted the later writes of a decommissioned node](bugs/membership/decommissioned-coordinator-truncate.md)
+- [A node left before any member knew of its departure](bugs/membership/departure-known-only-to-leaver.md)
 - [A node whose start kept failing ended QUORUM on the other two](bugs/membership/failing-start-ends-quorum.md)
 - [A starting node replicated with another cluster](bugs/membership/foreign-cluster-rounds-at-start.md)
 - [A node did not start if another user owned `cluster/`](bugs/membership/foreign-metadata-directory.md)

@@ -325,7 +325,11 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
             maintenance.scheduleCheck();
         } else {
             LOGGER.info("decommissioned at epoch {}", metadata.getEpoch());
-            context.loop().schedule(context.toNanos(DEPARTURE_DELAY_INTERVALS), () -> termination.complete(null));
+            context.loop()
+                    .requireSuccess(CompletableFuture.allOf(
+                                    context.loop().delay(context.toNanos(DEPARTURE_DELAY_INTERVALS)),
+                                    broadcaster.announceDeparture(metadata))
+                            .thenRun(() -> termination.complete(null)));
         }
     }
 

@@ -147,6 +147,27 @@ class SoleAcceptorTest {
     }
 
     @Test
+    void learnsDepartureOfOnlyPeerAfterReboot() {
+        startCluster(1, 2);
+        ClusterService leaver = peer.getService();
+        var _ = leaver.getTermination().thenRun(peer.machine::killProcess);
+        leaver.addMetadataListener(_ -> cluster.isolate(List.of(peer)));
+        var _ = leaver.propose(new RingChange.Decommission(peer.getId()));
+        cluster.simulation.runUntil(() -> leaver.getMetadata().getNodes().size() == 1);
+        assertThat(founder.getMetadata().getNodes()).hasSize(2);
+        founder.machine.losePower();
+        cluster.runForSeconds(60);
+
+        cluster.simulation.getNetwork().heal();
+        founder.start(seeds, null);
+        cluster.runForSeconds(20);
+
+        assertThat(founder.getMetadata().getNodes()).hasSize(1);
+        assertThat(leaver.getTermination()).isCompleted();
+        cluster.waitUntil(TIMEOUT, startJoiner()::isServing);
+    }
+
+    @Test
     void waitsForNoMemberWithTimedDiskProofs() {
         startCluster(1, 2);
         founder.trustsTimedDiskProofs = true;

@@ -34,6 +34,11 @@ public final class EpochBroadcaster {
 
     private static final double REFUSAL_POLL_INTERVALS = 0.1;
 
+    /** Long enough for the reboot of the only other member. */
+    private static final double DEPARTURE_TIMEOUT_INTERVALS = 300;
+
+    private static final double DEPARTURE_RETRY_INTERVALS = 0.25;
+
     /** @param acceptsRefusal whether the node may answer with isRefusing. Requires that subtreeIds is empty. */
     record Announcement(UUID clusterId, long epoch, List<Integer> subtreeIds, long timeoutNanos, boolean acceptsRefusal)
             implements MemberContext.Request {}
@@ -126,6 +131,31 @@ public final class EpochBroadcaster {
                                 .toList())
                         .thenRun(() -> result.complete(false)));
         return result;
+    }
+
+    /**
+     * Completes once a member of metadata, which this node has left, holds its epoch durably, or after a timeout. This
+     * node may be the only one that knows the decision, and a sole acceptor that reboots without it waits for this node.
+     */
+    public CompletableFuture<Void> announceDeparture(ClusterMetadata metadata) {
+        long deadlineNanos = context.getNowNanos() + context.toNanos(DEPARTURE_TIMEOUT_INTERVALS);
+        return Futures.repeatWhile(
+                context.loop(),
+                () -> announceToRandomMember(metadata)
+                        .thenApply(_ -> false)
+                        .exceptionallyCompose(_ -> context.loop()
+                                .delay(context.toNanos(DEPARTURE_RETRY_INTERVALS))
+                                .thenApply(_ -> context.getNowNanos() < deadlineNanos)));
+    }
+
+    /** Ignores liveness, which a node that has left no longer learns. */
+    private CompletableFuture<EpochApplication> announceToRandomMember(ClusterMetadata metadata) {
+        List<NodeInfo> members = List.copyOf(metadata.getNodes());
+        int nodeId =
+                members.get(context.loop().getRandom().nextInt(members.size())).id();
+        long timeoutNanos = context.toNanos(MEMBER_WAIT_INTERVALS);
+        var request = new Announcement(context.getClusterId(), metadata.getEpoch(), List.of(), timeoutNanos, false);
+        return context.callMember(metadata, nodeId, ANNOUNCE, request, timeoutNanos);
     }
 
     /** Completes with the members that have confirmed the epoch in answer to this call. Never fails. */
