@@ -133,6 +133,8 @@ final class HashQueue {
             value = task.computation().get();
             if (value != null) {
                 addRank(task, -1);
+            } else {
+                limitToOneThread();
             }
             task.result().complete(value);
         } catch (RuntimeException e) {
@@ -141,9 +143,16 @@ final class HashQueue {
         finishTask(value != null);
     }
 
+    /** Call it before the mismatch is reported, so that the client's next guesses already share one thread. */
+    private synchronized void limitToOneThread() {
+        allowedThreadCount = 1;
+    }
+
     private synchronized void finishTask(boolean isMatch) {
         runningThreadCount--;
-        allowedThreadCount = isMatch ? Math.min(maxThreadCount, allowedThreadCount + 1) : 1;
+        if (isMatch) {
+            allowedThreadCount = Math.min(maxThreadCount, allowedThreadCount + 1);
+        }
         startTasks();
     }
 

@@ -16,14 +16,14 @@ class PasswordAuthenticatorTest {
     @Test
     void promotesSharedCheckForClientWithoutMismatches() {
         for (int count = 0; count < 3; count++) {
-            assertThat(checkPassword("wrong", GUESSING_ADDRESS).join()).isEqualTo(LoginResult.REJECTED);
+            assertThat(checkPassword("guess" + count, GUESSING_ADDRESS).join()).isEqualTo(LoginResult.REJECTED);
         }
         occupyHashingThread();
         var _ = checkPassword(PASSWORD, GUESSING_ADDRESS);
 
         CompletableFuture<LoginResult> login = checkPassword(PASSWORD, "10.0.0.2");
 
-        assertThat(checkPassword("wrong", "10.0.0.3")
+        assertThat(checkPassword("later guess", "10.0.0.3")
                         .thenApply(_ -> login.getNow(null))
                         .join())
                 .as("login at the end of a later guess")
