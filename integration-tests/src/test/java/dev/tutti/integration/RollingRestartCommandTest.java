@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 class RollingRestartCommandTest {
     /** Takes the launcher, the class path, the cluster's directory, the number of a node that fails, and an address. */
     private static final String RESTART_SCRIPT = """
+            [ -z "$TUTTI_CLASSPATH" ] || { echo "the command inherited TUTTI_CLASSPATH" >&2; exit 8; }
             exec >/dev/null 2>&1 </dev/null
             export TUTTI_CLASSPATH="$1"
             number=${4##*.}

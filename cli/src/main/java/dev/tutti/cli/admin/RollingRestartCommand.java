@@ -207,8 +207,11 @@ public final class RollingRestartCommand extends AdminCommand {
         List<String> arguments = command.stream()
                 .map(argument -> argument.replace(ADDRESS_PLACEHOLDER, address))
                 .toList();
+        ProcessBuilder builder = new ProcessBuilder(arguments).inheritIO();
+        // Otherwise the launcher of another release would start the node with this release's libraries.
+        builder.environment().remove("TUTTI_CLASSPATH");
         try {
-            Process process = new ProcessBuilder(arguments).inheritIO().start();
+            Process process = builder.start();
             if (!process.waitFor(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
                 process.destroy();
                 throw new CommandException(arguments + " ran for longer than --timeout=" + timeout.toSeconds() + "s");
