@@ -493,6 +493,18 @@ class TopologyEventTest {
                     .as("events after a stop of all nodes")
                     .contains("DOWN /10.0.0.2:9042");
         }
+
+        @Test
+        @ExpectedFailure("peer row before REGISTER")
+        void showsDrainingNodeInFirstReadOfMovedNodeJsControlConnection() {
+            TestClient pooled = node.open();
+            pooled.call(new Startup(Map.of("CQL_VERSION", "3.0.0", "DRIVER_NAME", "Apache Cassandra Node.js Driver")));
+            announceStatus(NodeStatus.DRAINING, 2);
+            node.simulation.runFor(Duration.ofSeconds(2));
+
+            // The driver has closed its pool for node 2, and reads the peers before it registers for events.
+            assertThat(readPeers(pooled)).as("peer row before REGISTER").containsExactly("ROWS dc1-draining");
+        }
     }
 
     /** Returns the data center of node 2 among the events that precede and follow it. */
