@@ -16,4 +16,22 @@ unconfirmed peer would therefore protect no row. Like any node with an old disk,
 
 **Cost.** One volatile read per replica request. The restarted node serves nothing until it reaches a holder of the change.
 
-**Tests.** `servesNoOldSchemaOrRightAfterRestartOfFullMemberBesideOldDisk`, `servesNoStaleCoordinatorFromReplicaOfRestartedFullMember` and `stopsWaitingForLostChangeAfterTrustDisk` in `SilentMemberTest`.
+## After a reboot and `--not-restored`
+
+A [review](../../reviews/founding-test.md) doubted the reasoning about reboots, since `tutti trust-disk --not-restored` confirms the replicas, and is true for this disk. A simulator scenario showed:
+
+| Running peers | Result |
+|---|---|
+| None | The node serves nothing, because no peer has confirmed its clock |
+| Only the one with the old image | It returned a truncated row at ONE, and served a revoked permission |
+
+| Option | Verdict |
+|---|---|
+| `--not-restored` waits for a peer with a confirmed disk | The node cannot tell that it was full, so every override would wait, and the survivor of two nodes would need `--accept-data-loss` |
+| Write the epoch to a file | That needs a block, or a standby file |
+| Put the epoch in the name of an empty file | Chosen. `RefusalRecord` creates `cluster/refused-epoch-N`, and the node answers only once the directory is synced |
+
+A member that cannot create even that file now counts as unresponsive, as does one whose disk is stalled. `--not-restored` does not end the refusal. A member that runs 052ba24f still has only its marker.
+
+**Tests.** `servesNoOldSchemaOrPermissionAfterRestartOfFullMemberBesideOldDisk`, `servesNoOldSchemaOrPermissionAfterRebootOfFullMemberAndTrustDisk`,
+`servesNoStaleCoordinatorFromReplicaOfRestartedFullMember` and `stopsWaitingForLostChangeAfterTrustDisk` in `UnresponsiveMemberTest`.

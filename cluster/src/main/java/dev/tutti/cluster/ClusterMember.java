@@ -107,7 +107,7 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
                 localNode.id(),
                 settings.probeInterval().toNanos());
         fetcher = new EpochFetcher(context);
-        lease = new MetadataLease(context, fetcher, marker);
+        lease = new MetadataLease(context, fetcher, startup.refusal());
         broadcaster = new EpochBroadcaster(context, fetcher, lease);
         gossiper = new Gossiper(context, fetcher, lease, livenessTable);
         time.getClusterClock()

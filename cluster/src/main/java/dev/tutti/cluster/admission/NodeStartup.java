@@ -8,6 +8,7 @@ import dev.tutti.cluster.StartupListener;
 import dev.tutti.cluster.change.RingChange.Candidate;
 import dev.tutti.cluster.log.DurableFile;
 import dev.tutti.cluster.log.MetadataLog;
+import dev.tutti.cluster.log.RefusalRecord;
 import dev.tutti.cluster.marker.DiskMarker;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
@@ -39,12 +40,14 @@ public final class NodeStartup {
             boolean isNewDisk,
             DurableFile voteFile,
             DurableFile.Reading storedVote,
-            EpochEvidence evidence) {}
+            EpochEvidence evidence,
+            RefusalRecord refusal) {}
 
     /** @param clusterId null until the disk is admitted, and so while it holds no data */
     record DiskIdentity(long diskId, @Nullable UUID clusterId) {}
 
-    private record Stored(DurableFile.Reading identity, DurableFile.Reading metadata, DurableFile.Reading vote) {}
+    private record Stored(
+            DurableFile.Reading identity, DurableFile.Reading metadata, DurableFile.Reading vote, long refusedEpoch) {}
 
     private final EventLoop loop;
     private final Rpc rpc;
@@ -77,7 +80,11 @@ public final class NodeStartup {
                     // directory.
                     fileSystem.syncDirectory(Objects.requireNonNull(directory.getParent()));
                     fileSystem.syncDirectory(directory);
-                    return new Stored(identityFile.read(), metadataFile.read(), voteFile.read());
+                    return new Stored(
+                            identityFile.read(),
+                            metadataFile.read(),
+                            voteFile.read(),
+                            RefusalRecord.readEpoch(fileSystem, directory));
                 })
                 .thenCompose(stored -> {
                     DiskIdentity identity = loadIdentity(stored);
@@ -131,10 +138,11 @@ public final class NodeStartup {
         NodeInfo node = requireMember(metadata, candidate);
         EpochEvidence evidence = loadEvidence(stored, identity, marker);
         evidence.trackEpochs(log);
+        var refusal = new RefusalRecord(loop, fileSystem, directory, stored.refusedEpoch(), marker);
         boolean isNewDisk = stored.identity().content() == null;
         if (identity.clusterId() != null) {
             return CompletableFuture.completedFuture(new Result(
-                    log, node, candidate, StartKind.RESTARTED, isNewDisk, voteFile, stored.vote(), evidence));
+                    log, node, candidate, StartKind.RESTARTED, isNewDisk, voteFile, stored.vote(), evidence, refusal));
         }
         StartKind startKind = node.isReplacement()
                 ? StartKind.REPLACED
@@ -142,8 +150,8 @@ public final class NodeStartup {
         return identityFile
                 .write(Cbor.encode(new DiskIdentity(
                         identity.diskId(), metadata.getIdentity().id())))
-                .thenApply(
-                        _ -> new Result(log, node, candidate, startKind, isNewDisk, voteFile, stored.vote(), evidence));
+                .thenApply(_ -> new Result(
+                        log, node, candidate, startKind, isNewDisk, voteFile, stored.vote(), evidence, refusal));
     }
 
     private Candidate createCandidate(DiskIdentity identity) {

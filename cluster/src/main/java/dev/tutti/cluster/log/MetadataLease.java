@@ -1,6 +1,5 @@
 package dev.tutti.cluster.log;
 
-import dev.tutti.cluster.marker.DiskMarker;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.QuorumPolicy;
 import java.util.HashSet;
@@ -18,7 +17,7 @@ import org.slf4j.LoggerFactory;
  *
  * <ul>
  *   <li>The node knows a later schema or later roles than it can make durable, as with a full disk.
- *   <li>The marker has an epoch for which an earlier process refused statements, and the node has not fetched it again.
+ *   <li>An earlier process has recorded an epoch for which it refused statements, and the node has not fetched it again.
  *   <li>The first peer that this process reached has a later epoch, which a full disk may have made the node forget.
  *   <li>The lease has expired, as after a pause. The node then first fetches from a majority of the acceptors. If they
  *       stay unreachable it carries on, and replicas fence its requests; see journal/design/stale-metadata.md.
@@ -45,8 +44,7 @@ public final class MetadataLease {
     private final MemberContext context;
     private final EpochFetcher fetcher;
     private final StallHistory stalls = new StallHistory();
-    private final DiskMarker.Slot refusedEpochSlot;
-    private volatile long refusedEpoch;
+    private final RefusalRecord refusal;
     private volatile long expiryNanos;
     private long lastTickNanos;
     private @Nullable Confirmation confirmation;
@@ -60,15 +58,14 @@ public final class MetadataLease {
     private long firstPeerEpoch;
 
     /**
-     * Unless marker has a refused epoch, the lease starts valid, since a starting node exchanges epochs with its
+     * Unless refusal has an epoch, the lease starts valid, since a starting node exchanges epochs with its
      * neighbours before it serves.
      */
-    public MetadataLease(MemberContext context, EpochFetcher fetcher, DiskMarker marker) {
+    public MetadataLease(MemberContext context, EpochFetcher fetcher, RefusalRecord refusal) {
         this.context = context;
         this.fetcher = fetcher;
-        refusedEpochSlot = marker.getSlot("refused-epoch");
-        refusedEpoch = refusedEpochSlot.getValue().orElse(0);
-        boolean lacksEpoch = refusedEpoch > context.getMetadata().getEpoch();
+        this.refusal = refusal;
+        boolean lacksEpoch = refusal.getEpoch() > context.getMetadata().getEpoch();
         lastTickNanos = context.getNowNanos();
         expiryNanos = lastTickNanos + context.toNanos(lacksEpoch ? -LEASE_INTERVALS : LEASE_INTERVALS);
         context.loop().scheduleRepeatedly(context.toNanos(RENEWAL_INTERVALS), this::tick);
@@ -101,10 +98,7 @@ public final class MetadataLease {
         }
     }
 
-    /**
-     * Returns whether this node plans no statement by a schema or roles from before epoch, even after a restart of its
-     * process. A reboot erases the marker, but also leaves the node's replicas unconfirmed.
-     */
+    /** Returns whether this node plans no statement by a schema or roles from before epoch, even after a reboot. */
     boolean tryRefuseUntil(long epoch) {
         ClusterMetadata head = context.log().getHead();
         if (head.getEpoch() < epoch) {
@@ -117,13 +111,13 @@ public final class MetadataLease {
         if (isValid(context.getNowNanos())) {
             return false;
         }
-        setRefusedEpoch(Math.max(refusedEpoch, epoch));
-        return true;
+        refusal.setEpoch(Math.max(refusal.getEpoch(), epoch));
+        return refusal.isDurable();
     }
 
     /** See {@link dev.tutti.cluster.MetadataView#getRefusedEpoch}. */
     public long getRefusedEpoch() {
-        return refusedEpoch;
+        return refusal.getEpoch();
     }
 
     /** Returns whether the node refuses statements until it has an epoch that it has heard of. */
@@ -134,17 +128,12 @@ public final class MetadataLease {
     /** The operator's override: stops waiting for epochs after the head, whose holders may be lost. */
     public void trustHead() {
         long headEpoch = context.log().getHeadEpoch();
-        setRefusedEpoch(Math.min(refusedEpoch, headEpoch));
+        refusal.setEpoch(Math.min(refusal.getEpoch(), headEpoch));
         firstPeerEpoch = Math.min(firstPeerEpoch, headEpoch);
     }
 
-    private void setRefusedEpoch(long epoch) {
-        refusedEpochSlot.setValue(epoch);
-        refusedEpoch = epoch;
-    }
-
     private long getRequiredEpoch() {
-        return Math.max(firstPeerEpoch, refusedEpoch);
+        return Math.max(firstPeerEpoch, refusal.getEpoch());
     }
 
     /** Ends the lease after a pause that the monotonic clock does not show. */
@@ -211,7 +200,7 @@ public final class MetadataLease {
         }
         expiryNanos = lastTickNanos + context.toNanos(LEASE_INTERVALS);
         isRefusing = false;
-        setRefusedEpoch(0);
+        refusal.setEpoch(0);
         CompletableFuture<Boolean> completedRenewal = renewal;
         renewal = null;
         if (completedRenewal != null) {

@@ -203,6 +203,30 @@ class UnresponsiveMemberTest {
         }
     }
 
+    /** The reboot erases the marker, and the operator's statement is true. No peer runs, or only one that has lost the change. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            false | TRUNCATE shop.pairs
+            false | REVOKE ALL ON KEYSPACE shop FROM player
+            true | TRUNCATE shop.pairs
+            true | REVOKE ALL ON KEYSPACE shop FROM player
+            """)
+    void servesNoOldSchemaOrPermissionAfterRebootOfFullMemberAndTrustDisk(boolean startsOldDisk, String change) {
+        startCluster(3, 3, false);
+        loseChangeOnTwoMembers(change);
+        unresponsive.getMachine().losePower();
+        if (startsOldDisk) {
+            second.start();
+        }
+        startNodes(unresponsive);
+
+        scenario.simulation.await(unresponsive.call(dataNode -> dataNode.trustDisk(DiskOverride.Mode.NOT_RESTORED)));
+        scenario.simulation.runFor(Duration.ofSeconds(10));
+
+        requireRefusalOfRole(unresponsive);
+        assertThat(execute(unresponsive, QUORUM, INSERT).error()).isNotNull();
+    }
+
     /** The coordinator's first peer has an old disk too, so only the replica can refuse. */
     @Test
     void servesNoStaleCoordinatorFromReplicaOfRestartedFullMember() {
