@@ -36,7 +36,9 @@ scan instead of two. Five passes therefore cost no more than three did, and they
 
 Range tombstones enter the digest by their effect within the segment. Equal replicas do not return equal tombstones, because a read leaves out superseded ones only when memory is short.
 
-A replica of 052ba24f reports no incarnation. Beside one, the fourth way stays open: the replica must lose the only copy of a write, and finish its rebuild between two consecutive reads.
+A replica of 052ba24f reports no incarnation. In the simulator, a count at ONE showed one of a write's two rows when such a replica lost the only copy of that write and rebuilt between two reads.
+So while a range has such a replica, bound reads at ONE use a majority, whose read repair gives the write a second copy. They then need that majority to be up.
+Reading the pivot twice would not be exact, since a hint can bring the write back. Nor would a bound on the time between two reads, since a rebuild has no least duration.
 
 ### Wrong guesses
 

@@ -61,7 +61,7 @@ The checker required whole writes, and above ONE also the latest acknowledged or
 
 ## Open leads
 
-- A replica of 052ba24f reports no incarnation. If it loses the only copy of a write and finishes its rebuild between two consecutive reads, a response can show part of that write. This was not staged: the rebuild takes seconds, and the gap between two reads milliseconds.
+- A replica of 052ba24f reports no incarnation. The simulator later showed part of a write at ONE beside such a replica, and none at QUORUM. That is [fixed](../design/large-responses.md#the-design).
 - A coordinator may know no watermark for a range that has just moved. The binding's rule for purges would then spend a further pass. Found by reading.
 - When range tombstones exceed a replica's memory, `TombstoneWindow` ends a read whatever its work limit. Such a segment cannot grow, so range deletes within it could exhaust the passes. Found by reading.
 - A response that takes longer than the table's grace period fails in every pass. Only the failure is documented, not that it repeats.

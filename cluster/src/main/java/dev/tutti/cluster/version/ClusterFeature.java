@@ -10,6 +10,8 @@ public enum ClusterFeature {
     CLOCK_REPORTS(5),
     /** A replica may answer a read with a summary of its copy, in place of rows. */
     READ_CONFIRMATIONS(5),
+    /** A replica reports its incarnation to the reads of a large response. */
+    READ_INCARNATIONS(5),
 
     /** Sorted files have format version 3. Nodes ship them to each other. */
     COMPACT_FILES(5),
