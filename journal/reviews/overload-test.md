@@ -55,4 +55,6 @@ That agrees with the guess in [the design](../design/overload.md#one-gate). The 
 - A link that loses packets may open eight connections per pair of shards. That was not tried at the limit of open files.
 - A pause of a coordinator under 0.5 s is missing from a deadline.
 - The slower healthy phase was not compared with the build before the gate. `bench/login_storm.py` was not run.
-- Commits 43d0ca73 and 5889168d were only read. The replicas keep a departed node's timestamps only in memory, so a restart of all of them during its drain may lose those.
+- Commits 43d0ca73 and 5889168d were only read. The replicas keep a departed node's timestamps only in memory, but that loses no write.
+  A restarted node reports that it may have seen any timestamp up to its start, so a `TRUNCATE` with an earlier one is refused.
+  `StatementOrderTest.keepsLaterWriteOfDecommissionedCoordinatorAfterRestartOfAllReplicas` shows that.

@@ -262,6 +262,29 @@ class StatementOrderTest {
         }
     }
 
+    /** The replicas forget the timestamps of a node that has left, but their restarts stand in for those. */
+    @Test
+    void keepsLaterWriteOfDecommissionedCoordinatorAfterRestartOfAllReplicas() {
+        startCluster(new Scenario(1, 4, 3), Duration.ZERO);
+        SimulatedNode departing = scenario.getNode(3);
+        scenario.cluster.apply(new RingChange.Decommission(departing.getNodeId()));
+        scenario.simulation.runUntil(() -> departing.findMember() == null);
+        requireSuccess("CREATE TABLE music.newer (key int PRIMARY KEY, value int)");
+        long creationEpoch = scenario.getNode(0).getMetadata().getEpoch();
+        scenario.simulation.runUntil(() -> departing.getMetadata().getEpoch() >= creationEpoch);
+        long timestamp = scenario.getTimestamp();
+        var insert = submit(3, "INSERT INTO music.newer (key, value) VALUES (1, 1)", timestamp + 1);
+        assertThat(scenario.simulation.await(insert).message()).isEmpty();
+
+        scenario.cluster.getNodes().subList(0, 3).forEach(scenario::restart);
+        scenario.converge();
+
+        assertThat(execute("TRUNCATE music.newer", timestamp).message()).contains("a node has restarted or left");
+        assertThat(execute("SELECT value FROM music.newer", scenario.getTimestamp())
+                        .values())
+                .containsExactly(1);
+    }
+
     /** Slow reads lower the concurrency limit, and then keep the TRUNCATE at the admission gate. */
     @Test
     void ordersTruncateWithoutTimestampByItsArrivalAtTheGate() {
