@@ -38,7 +38,7 @@ prolonged a joint phase to 20 s. Seed 72010251 was too slow to examine.
 ## Open leads
 
 - A joiner can be a metadata acceptor. With three nodes and three joiners, a failure of the joiners and one replica leaves no majority.
-  Requests then fail if the move is joint, and `cancel-move` cannot work. Preferring nodes that have finished their join would avoid that. The cause was read from `AcceptorSelector`.
+  Requests then fail if the move is joint, and `cancel-move` cannot work. That was later [reproduced and fixed](../bugs/membership/acceptors-that-cannot-vote.md).
 - With learners, a factor that falls to 1 during a join leaves ONE as one of the former replicas until the promotion. No run checked reads at ONE.
 - After a pause of 2.5 s, conditional writes got an immediate `Overloaded` for about a second, with a message about an expired timeout.
 - The Python driver sometimes reported a closed connection just after a move had ended, without a restart. The cause is unknown.

@@ -253,6 +253,11 @@ class AcceptorDiskTest {
         cluster.simulation.await(rebooted.getService().recoverMetadata(true));
         assertThat(rebooted.getMetadata().getAcceptorIds()).containsExactly(rebooted.getId());
         rebooted.propose(new RingChange.RefreshAcceptors());
+
+        // The full node and the lost one would be a majority that cannot vote.
+        cluster.runForSeconds(60);
+        assertThat(rebooted.getMetadata().getAcceptorIds()).containsExactly(rebooted.getId());
+        rebooted.propose(new RingChange.RefreshAcceptors());
     }
 
     @Test

@@ -14,6 +14,7 @@ import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.cluster.metadata.Replication;
 import dev.tutti.cluster.metadata.TableOptions;
+import dev.tutti.cluster.version.ProtocolVersions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -26,11 +27,15 @@ public final class TestMetadata {
 
     /** Returns a cluster with rackSizes[i] nodes in rack i, whose ids cycle through the racks. */
     public static ClusterMetadata createCluster(int rangeCount, int... rackSizes) {
+        return createCluster(rangeCount, rackSizes, ProtocolVersions.SUPPORTED.newest());
+    }
+
+    public static ClusterMetadata createCluster(int rangeCount, int[] rackSizes, int protocolVersion) {
         var candidates = new ArrayList<RingChange.Candidate>();
         for (int rank = 0; rank < IntStream.of(rackSizes).max().orElseThrow(); rank++) {
             for (int rack = 0; rack < rackSizes.length; rack++) {
                 if (rank < rackSizes[rack]) {
-                    candidates.add(createCandidate(candidates.size() + 1, rack));
+                    candidates.add(createCandidate(candidates.size() + 1, rack, protocolVersion));
                 }
             }
         }
@@ -41,7 +46,11 @@ public final class TestMetadata {
     }
 
     public static RingChange.Candidate createCandidate(int number, int rack) {
-        return new RingChange.Candidate("node" + number, "rack" + rack, 8, number);
+        return createCandidate(number, rack, ProtocolVersions.SUPPORTED.newest());
+    }
+
+    private static RingChange.Candidate createCandidate(int number, int rack, int protocolVersion) {
+        return new RingChange.Candidate("node" + number, "rack" + rack, 8, number, protocolVersion);
     }
 
     public static ClusterMetadata apply(ClusterMetadata base, MetadataChange... changes) {

@@ -56,12 +56,8 @@ public final class MetadataEditor {
                 .filter(node -> node.state() != NodeState.REMOVING && !builder.isDown(node))
                 .toList();
         MetadataBuilder.require(!liveNodes.isEmpty(), ChangeFailedException.Reason.UNAVAILABLE, "no member is alive");
-        builder.acceptorIds = AcceptorSelector.selectRecoveryAcceptors(liveNodes, builder.acceptorIds);
-        if (builder.acceptorIds.size() == 1) {
-            // Another node may be too full to vote, whereas this one has to store the epoch for the recovery to
-            // succeed.
-            builder.acceptorIds = AcceptorSelector.selectRecoveryAcceptors(liveNodes, List.of(localNodeId));
-        }
+        builder.acceptorIds = new AcceptorSelector(builder.base.topology(), builder::isDown)
+                .selectRecoveryAcceptors(liveNodes, localNodeId);
         return new ClusterMetadata(builder.toSnapshot());
     }
 

@@ -37,7 +37,7 @@ record RingReconciler(MetadataBuilder builder) {
         settleRing();
         completeNodeStates();
         builder.acceptorIds =
-                AcceptorSelector.selectAcceptors(builder.nodes.values(), builder.acceptorIds, builder::isDown);
+                new AcceptorSelector(builder.base.topology(), builder::isDown).selectAcceptors(builder.nodes.values());
     }
 
     private void planTargetRing() {

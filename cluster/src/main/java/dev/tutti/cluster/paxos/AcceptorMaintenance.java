@@ -33,8 +33,9 @@ public final class AcceptorMaintenance {
     private void checkAcceptors() {
         isCheckScheduled = false;
         ClusterMetadata metadata = context.getMetadata();
-        List<Integer> preferredIds = AcceptorSelector.selectAcceptors(
-                metadata.getNodes(), metadata.getAcceptorIds(), node -> !context.isAlive(node.id()));
+        List<Integer> preferredIds = new AcceptorSelector(
+                        metadata.getCheckpoint().topology(), node -> !context.isAlive(node.id()))
+                .selectAcceptors(metadata.getNodes());
         if (!preferredIds.equals(metadata.getAcceptorIds())) {
             var _ = proposer.propose(new RingChange.RefreshAcceptors()).whenComplete((_, _) -> scheduleCheck());
         }

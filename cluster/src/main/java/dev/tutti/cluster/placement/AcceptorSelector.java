@@ -3,6 +3,8 @@ package dev.tutti.cluster.placement;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.cluster.metadata.QuorumPolicy;
+import dev.tutti.cluster.metadata.Topology;
+import dev.tutti.cluster.version.ClusterFeature;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -12,42 +14,80 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Chooses one, three or five acceptors: spread over racks first, then live, then already in office. Deterministic. */
+/**
+ * Chooses one, three or five acceptors: nodes that have finished their join first, then spread over racks, then live, then
+ * already in office. Deterministic. See journal/bugs/membership/acceptors-that-cannot-vote.md.
+ */
 public final class AcceptorSelector {
     private static final int PREFERRED_COUNT = 5;
     private static final int SMALL_COUNT = 3;
 
-    private AcceptorSelector() {}
+    private final List<Integer> incumbentIds;
+    private final Predicate<NodeInfo> isDown;
 
-    /** Returns node ids in ascending order. */
-    public static List<Integer> selectAcceptors(
-            Collection<NodeInfo> members, List<Integer> incumbentIds, Predicate<NodeInfo> isDown) {
-        List<NodeInfo> candidates = listCandidates(members, incumbentIds, isDown);
-        List<NodeInfo> selected = selectAmong(candidates, incumbentIds, isDown);
-        if (QuorumPolicy.isMajority(selected.stream().filter(isDown).count(), selected.size())) {
-            selected = selectLiveMajority(members, candidates, selected, incumbentIds, isDown);
-        }
-        return selected.stream().map(NodeInfo::id).sorted().toList();
+    /** The nodes that are selected only to reach three acceptors, because their join may still fail. */
+    private final Predicate<NodeInfo> isJoining;
+
+    /** The nodes that would add to the majority without adding a vote. */
+    private final Predicate<NodeInfo> isDownNonIncumbent;
+
+    /**
+     * @param previous the topology of the epoch before the one that gets the acceptors
+     * @param isDown whether a member is down
+     */
+    public AcceptorSelector(Topology previous, Predicate<NodeInfo> isDown) {
+        this.isDown = isDown;
+        incumbentIds = previous.acceptorIds();
+        boolean isStable =
+                ClusterFeature.STABLE_ACCEPTORS.isEnabledAt(NodeInfo.findCommonProtocolVersion(previous.nodes()));
+        // A cluster that grows to three nodes must not wait for the end of an outage to get three acceptors.
+        boolean hadThreeNodes = filterPlaceable(previous.nodes()).size() >= SMALL_COUNT;
+        isJoining = node -> isStable && node.state() == NodeState.JOINING;
+        isDownNonIncumbent =
+                node -> isStable && hadThreeNodes && isDown.test(node) && !incumbentIds.contains(node.id());
     }
 
-    /** Returns the ids of the acceptors of a forced epoch, ascending: placeable nodes if there are any, or else others. */
-    public static List<Integer> selectRecoveryAcceptors(List<NodeInfo> liveNodes, List<Integer> incumbentIds) {
-        List<NodeInfo> placeableNodes =
-                liveNodes.stream().filter(node -> node.state().isPlaceable()).toList();
-        return selectAmong(placeableNodes.isEmpty() ? liveNodes : placeableNodes, incumbentIds, _ -> false).stream()
-                .map(NodeInfo::id)
-                .sorted()
-                .toList();
+    /** Returns node ids in ascending order. */
+    public List<Integer> selectAcceptors(Collection<NodeInfo> members) {
+        List<NodeInfo> candidates = listCandidates(members);
+        List<NodeInfo> usefulCandidates =
+                candidates.stream().filter(isDownNonIncumbent.negate()).toList();
+        boolean keepsEnoughAcceptors =
+                usefulCandidates.size() >= Math.min(SMALL_COUNT, incumbentIds.size()) && !usefulCandidates.isEmpty();
+        List<NodeInfo> selected = selectAmong(keepsEnoughAcceptors ? usefulCandidates : candidates);
+        if (QuorumPolicy.isMajority(selected.stream().filter(isDown).count(), selected.size())) {
+            selected = selectLiveMajority(members, candidates, selected);
+        }
+        return listSortedIds(selected);
+    }
+
+    /**
+     * Returns the ids of the acceptors of a forced epoch, ascending: placeable nodes if there are any, or else others.
+     *
+     * @param localNodeId preferred as the only acceptor. It has to store the epoch, whereas another may be too full to vote
+     */
+    public List<Integer> selectRecoveryAcceptors(List<NodeInfo> liveNodes, int localNodeId) {
+        List<NodeInfo> placeableNodes = filterPlaceable(liveNodes);
+        List<NodeInfo> candidates = placeableNodes.isEmpty() ? liveNodes : placeableNodes;
+        return candidates.size() < SMALL_COUNT && listSortedIds(candidates).contains(localNodeId)
+                ? List.of(localNodeId)
+                : listSortedIds(selectAmong(candidates));
+    }
+
+    private static List<NodeInfo> filterPlaceable(Collection<NodeInfo> nodes) {
+        return nodes.stream().filter(node -> node.state().isPlaceable()).toList();
+    }
+
+    private static List<Integer> listSortedIds(List<NodeInfo> nodes) {
+        return nodes.stream().map(NodeInfo::id).sorted().toList();
     }
 
     /**
      * Returns the placeable members, and as many ADMITTED ones as it takes to keep three acceptors. ADMITTED members may
      * not have started yet, so they never increase the acceptor count from one.
      */
-    private static List<NodeInfo> listCandidates(
-            Collection<NodeInfo> members, List<Integer> incumbentIds, Predicate<NodeInfo> isDown) {
-        List<NodeInfo> placeableNodes =
-                members.stream().filter(node -> node.state().isPlaceable()).toList();
+    private List<NodeInfo> listCandidates(Collection<NodeInfo> members) {
+        List<NodeInfo> placeableNodes = filterPlaceable(members);
         if (placeableNodes.size() >= SMALL_COUNT || incumbentIds.size() < SMALL_COUNT) {
             return placeableNodes;
         }
@@ -66,12 +106,8 @@ public final class AcceptorSelector {
      * An epoch whose acceptors have no live majority could not be followed by another. Leaving acceptors stay in office
      * for that, and an outage never reduces the acceptors to one, whose disk would then hold the only votes.
      */
-    private static List<NodeInfo> selectLiveMajority(
-            Collection<NodeInfo> members,
-            List<NodeInfo> candidates,
-            List<NodeInfo> preferred,
-            List<Integer> incumbentIds,
-            Predicate<NodeInfo> isDown) {
+    private List<NodeInfo> selectLiveMajority(
+            Collection<NodeInfo> members, List<NodeInfo> candidates, List<NodeInfo> preferred) {
         List<NodeInfo> liveNodes = members.stream()
                 .filter(node -> node.state().isPlaceable()
                         || (node.state() == NodeState.ADMITTED && candidates.contains(node))
@@ -86,15 +122,14 @@ public final class AcceptorSelector {
                                 liveNodes.stream(),
                                 preferred.stream().filter(isDown).limit(1))
                         .toList();
-            default -> selectAmong(liveNodes, incumbentIds, isDown);
+            default -> selectAmong(liveNodes);
         };
     }
 
-    private static List<NodeInfo> selectAmong(
-            List<NodeInfo> candidates, List<Integer> incumbentIds, Predicate<NodeInfo> isDown) {
+    private List<NodeInfo> selectAmong(List<NodeInfo> candidates) {
         var rackCounts = new HashMap<String, Integer>();
-        Comparator<NodeInfo> preference = Comparator.<NodeInfo>comparingInt(
-                        node -> rackCounts.getOrDefault(node.rack(), 0))
+        Comparator<NodeInfo> preference = Comparator.<NodeInfo, Boolean>comparing(isJoining::test)
+                .thenComparingInt(node -> rackCounts.getOrDefault(node.rack(), 0))
                 .thenComparing(isDown::test)
                 .thenComparing(node -> !incumbentIds.contains(node.id()))
                 .thenComparingInt(NodeInfo::id);
@@ -108,7 +143,7 @@ public final class AcceptorSelector {
         }
         boolean onlyThreeSurviveRackLoss =
                 rackCounts.size() >= SMALL_COUNT && Collections.max(rackCounts.values()) > PREFERRED_COUNT / 2;
-        if (selected.size() == PREFERRED_COUNT && !onlyThreeSurviveRackLoss) {
+        if (selected.size() == PREFERRED_COUNT && !onlyThreeSurviveRackLoss && !isJoining.test(selected.getLast())) {
             return selected;
         }
         return selected.subList(0, selected.size() >= SMALL_COUNT ? SMALL_COUNT : 1);

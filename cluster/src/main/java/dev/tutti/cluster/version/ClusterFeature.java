@@ -23,6 +23,9 @@ public enum ClusterFeature {
     /** A replica that is new in a move begins as a learner; see {@link dev.tutti.cluster.metadata.MovePhase}. */
     LEARNERS(5),
 
+    /** A node that is joining or down becomes a metadata acceptor only if the cluster needs it to have three. */
+    STABLE_ACCEPTORS(5),
+
     /** TRUNCATE, DROP, GRANT and ALTER are ordered by the client's timestamp. */
     STATEMENT_ORDERING(5),
 

@@ -3,10 +3,15 @@ package dev.tutti.cluster.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.TestMetadata;
+import dev.tutti.cluster.change.MetadataEditor;
+import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.Topology;
+import dev.tutti.cluster.version.ProtocolVersions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,9 +29,7 @@ class AcceptorSelectorTest {
         "2 2 2 2 2 2, 01234"
     })
     void spreadsOverRacks(String rackSizes, String expectedRacks) {
-        ClusterMetadata metadata = TestMetadata.createCluster(
-                16,
-                Arrays.stream(rackSizes.split(" ")).mapToInt(Integer::parseInt).toArray());
+        ClusterMetadata metadata = TestMetadata.createCluster(16, parseSizes(rackSizes));
 
         assertThat(metadata.getAcceptorIds().stream()
                         .map(nodeId -> metadata.requireNode(nodeId).rack().replace("rack", ""))
@@ -39,8 +42,66 @@ class AcceptorSelectorTest {
     void givesUpRackSpreadRatherThanLiveMajority() {
         ClusterMetadata metadata = TestMetadata.createCluster(16, 3, 1, 1);
 
-        assertThat(AcceptorSelector.selectAcceptors(
-                        metadata.getNodes(), List.of(), node -> !node.rack().equals("rack0")))
+        Topology topology = metadata.getCheckpoint().topology();
+        var withoutIncumbents = new Topology(
+                topology.nodes(), topology.nextNodeId(), List.of(), topology.targetRing(), topology.settledRing());
+
+        assertThat(new AcceptorSelector(withoutIncumbents, node -> !node.rack().equals("rack0"))
+                        .selectAcceptors(metadata.getNodes()))
                 .containsExactly(1, 4, 5);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 3", "2, 3", "3, 3", "4, 3", "5, 5"})
+    void selectsJoinersOnlyToReachThreeAcceptors(int normalCount, int expectedCount) {
+        ClusterMetadata joining = startJoins(normalCount, ProtocolVersions.SUPPORTED.newest());
+
+        assertThat(joining.getAcceptorIds()).hasSize(expectedCount);
+        assertThat(joining.getAcceptorIds().stream().filter(nodeId -> nodeId > normalCount))
+                .hasSize(Math.max(0, 3 - normalCount));
+    }
+
+    @Test
+    void selectsJoinersOnceTheyHaveFinished() {
+        ClusterMetadata joining = startJoins(3, ProtocolVersions.SUPPORTED.newest());
+
+        assertThat(TestMetadata.completeMoves(joining).getAcceptorIds()).hasSize(5);
+    }
+
+    /** All members must derive the same acceptors from an entry. */
+    @Test
+    void selectsJoinersAsProtocolVersion4DoesUntilTheUpgradeEnds() {
+        assertThat(startJoins(3, 4).getAcceptorIds()).hasSize(5);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1 1 1, 1", "2 2 2, 3", "3 3 3, 6"})
+    void selectsNoLostNodeAfterRecovery(String rackSizes, int lostCount) {
+        ClusterMetadata metadata = TestMetadata.createCluster(16, parseSizes(rackSizes));
+        List<Integer> lostIds = IntStream.rangeClosed(1, lostCount).boxed().toList();
+        ClusterMetadata recovered = MetadataEditor.recover(
+                metadata, 1_000, lostIds, metadata.getNodes().size(), List.of());
+
+        ClusterMetadata next = TestMetadata.applyWithDownNodes(recovered, lostIds, new RingChange.RefreshAcceptors());
+
+        assertThat(next.getAcceptorIds()).isEqualTo(recovered.getAcceptorIds());
+        assertThat(TestMetadata.apply(next, new RingChange.RefreshAcceptors()).getAcceptorIds())
+                .hasSameSizeAs(metadata.getAcceptorIds());
+    }
+
+    private static int[] parseSizes(String rackSizes) {
+        return Arrays.stream(rackSizes.split(" ")).mapToInt(Integer::parseInt).toArray();
+    }
+
+    /** Adds three nodes to a cluster of normalCount nodes with a keyspace. */
+    private static ClusterMetadata startJoins(int normalCount, int protocolVersion) {
+        ClusterMetadata metadata = TestMetadata.apply(
+                TestMetadata.createCluster(16, new int[] {normalCount}, protocolVersion),
+                TestMetadata.createKeyspace("music", 3));
+        return TestMetadata.join(
+                metadata,
+                IntStream.rangeClosed(normalCount + 1, normalCount + 3)
+                        .mapToObj(number -> TestMetadata.createCandidate(number, 0))
+                        .toArray(RingChange.Candidate[]::new));
     }
 }

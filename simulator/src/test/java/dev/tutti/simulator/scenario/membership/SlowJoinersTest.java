@@ -2,6 +2,8 @@ package dev.tutti.simulator.scenario.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.cluster.change.RingChange;
+import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.model.Operation.Outcome;
@@ -38,6 +40,29 @@ class SlowJoinersTest {
         assertThat(writeKeysAtQuorum(scenario))
                 .as("QUORUM writes beside three responsive replicas")
                 .containsOnly(Outcome.ACKNOWLEDGED);
+    }
+
+    @Test
+    void cancelsMoveAfterFailureOfAllJoinersAndAnotherNode() {
+        var scenario = new Scenario(1, 3, 3);
+        List<SimulatedNode> joiners = Stream.of(0, 1, 2)
+                .map(index -> scenario.cluster.addNode(scenario.getNode(index).getRack()))
+                .toList();
+        joiners.forEach(SimulatedNode::start);
+        scenario.runUntilPromotion();
+        List<Integer> joinerIds = joiners.stream().map(SimulatedNode::getNodeId).toList();
+        joiners.forEach(joiner -> joiner.getMachine().losePower());
+        scenario.getNode(2).getMachine().losePower();
+        scenario.simulation.runFor(SETTLE_TIME);
+
+        assertThat(writeKeysAtQuorum(scenario)).containsOnly(Outcome.ACKNOWLEDGED);
+        for (int joinerId : joinerIds) {
+            scenario.simulation.await(
+                    scenario.getNode(0).call(node -> node.getCluster().propose(new RingChange.CancelMove(joinerId))));
+        }
+        assertThat(scenario.getNode(0).getMetadata().getNodes())
+                .extracting(NodeInfo::id)
+                .containsExactly(1, 2, 3);
     }
 
     private static List<Outcome> writeKeysAtQuorum(Scenario scenario) {

@@ -1,0 +1,24 @@
+# Joiners and lost nodes became metadata acceptors
+
+**Found by** two model-run tests, of [learners](../../reviews/learners.md) and of [founding](../../reviews/founding-test.md). Neither case lost data.
+
+| Case | Symptom |
+|---|---|
+| Three nodes joined three others, and the joiners failed with one other node | No majority was left, so ranges in a joint move failed their requests, and `tutti cancel-move` failed too |
+| `tutti recover-metadata` ran beside a node with a full disk | The next epoch selected that node and the lost one again. No further epoch could be decided, and a second recovery was refused |
+
+**Cause.** `AcceptorSelector` took as many acceptors as the placeable nodes allowed, and ranked racks above liveness. A joiner or a node that was down thus raised the majority.
+
+| Option | Verdict |
+|---|---|
+| A full acceptor says that it cannot vote | It needs a new field, and allows only a second recovery, which the next epoch would undo again |
+| Never select a joiner | A cluster that grows from one or two nodes would keep one acceptor for the whole join |
+| Select a joiner only to reach three acceptors, or a live majority | Chosen. A join leaves the acceptors of three or more nodes as they are until it ends |
+| Never select a node that is down | A cluster that grows to three during an outage would keep one acceptor, and a departure could reduce three to one |
+| Select a node that is down only in those two cases, or if it is an acceptor already | Chosen. The acceptors of a recovery stay until the lost nodes are replaced |
+
+Every member derives the acceptors from the same entry, so both rules wait for the end of an upgrade from 052ba24f.
+
+**What remains.** Two joiners of a cluster of one node are a majority of its three acceptors. If both fail, start one of them, or run `tutti recover-metadata`.
+
+**Tests.** `AcceptorSelectorTest`, `AcceptorDiskTest.selectsNoFullNodeAsOnlyAcceptorOfRecovery` and `SlowJoinersTest.cancelsMoveAfterFailureOfAllJoinersAndAnotherNode`.
