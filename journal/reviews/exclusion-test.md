@@ -42,5 +42,5 @@ After the power loss, a range whose two running replicas included the old image 
 
 - A fenced acceptor confirms an exclusion if it shares *any* range with the asking node. Block damage can hit only another range, so both may have lost data within the fault model. A wrong
   confirmation also needs a node that acknowledges writes without learning of the inclusion. The simulator later [reproduced it](../bugs/disk-proofs/exclusion-confirmed-by-old-acceptor.md).
-- `tutti status` calls a rebuild "stalled" while it only waits for an excluded peer.
+- `tutti status` called a rebuild "stalled" while it only waited for an excluded peer. Since commit f33705a9 that wait is no transfer, which `ReplicaExclusionTest` now checks.
 - Frozen clocks, block damage and late read repairs were read and left to the simulator's scenarios. No real process was given those faults during an exclusion.

@@ -34,5 +34,5 @@ Model-made, by a tester who wrote none of the code. Every find was shown on real
 ## Leads not followed
 
 - A full node that refused statements could serve by the old schema after a reboot and a true `--not-restored`. That was later [reproduced beside an old disk, and fixed](../bugs/disk-faults/full-node-forgets-truncate.md#after-a-reboot-and---not-restored).
-- `tutti status` still suggests `--not-restored` for a copied directory. The command then names the right option.
+- `tutti status` suggested `--not-restored` for a copied directory. It now names `--accept-data-loss`; see `OverrideTest`.
 - A second cluster shows only in the logs, and not in `tutti status`.

@@ -184,8 +184,7 @@ record StatusReporter(
         }
         if (replica.getState() == ReplicaState.UNCONFIRMED
                 && context.storageHealth().isDiskFull()) {
-            reason +=
-                    "; the disk is too full to pull them, so add space or nodes, or run `tutti trust-disk --not-restored` if it is no old copy";
+            reason += "; the disk is too full to pull them, so add space or nodes, or " + describeOverride();
         }
         List<String> unreachable = table.getPeers().stream()
                 .filter(peer -> !peer.isReachable() && !peer.isDeclaredDead())
@@ -198,10 +197,14 @@ record StatusReporter(
         reason += "; waiting for " + String.join(", ", unreachable);
         if (!eligibility.canRead(replica) && lag.lacksQuorum(replica.keyspace)) {
             reason += "; there is no quorum until then";
-            reason += replica.getPhase() == Phase.WHOLE
-                    ? ". If they cannot start and the disk is no old copy, run `tutti trust-disk --not-restored`"
-                    : "";
+            reason += replica.getPhase() == Phase.WHOLE ? ". If they cannot start, " + describeOverride() : "";
         }
         return reason;
+    }
+
+    private String describeOverride() {
+        return eligibility.isUnconfirmedCopy()
+                ? "run `tutti trust-disk --accept-data-loss`, since the data directory is a copy"
+                : "run `tutti trust-disk --not-restored` if the disk is no old copy";
     }
 }

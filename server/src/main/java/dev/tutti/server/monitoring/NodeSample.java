@@ -163,8 +163,7 @@ record NodeSample(
                     + " period than the difference refuse writes; check NTP");
         }
         if (cluster.isAcceptorFenced()) {
-            warnings.add(
-                    "does not vote on metadata until its peers or `tutti trust-disk --not-restored` confirm its disk");
+            warnings.add("does not vote on metadata until its peers or `tutti trust-disk` confirm its disk");
         }
         if (sumShards(shard -> shard.convergence().counters().auditRepairedRowCount()) > 0) {
             warnings.add("the audit repaired rows that were lost after being confirmed; check the disks");

@@ -60,6 +60,11 @@ public record ReplicaEligibility(ReplicaTable table, RollbackDetector rollbacks)
         return replica != null && !replica.isDiscarding() && replica.hasSafeClosedTimestamp();
     }
 
+    /** See {@link RollbackDetector#isUnconfirmedCopy}. */
+    public boolean isUnconfirmedCopy() {
+        return rollbacks.isUnconfirmedCopy();
+    }
+
     /** Returns whether an acknowledgement may count toward a write's consistency level. */
     public boolean canAcknowledge(int keyspaceId, int range) {
         if (isReady(keyspaceId, range)) {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** What each of the operator's confirmations permits, reports and records. */
@@ -92,6 +93,30 @@ class OverrideTest {
         assertThat(trustDisk(Mode.BOTH).changes())
                 .containsExactly("accepted the loss of data in " + ALL_RANGES + ", and the node's metadata and votes");
         assertThat(listDataLosses(first)).singleElement().asString().contains("trust-disk", ALL_RANGES);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, --not-restored, --accept-data-loss", "true, --accept-data-loss, --not-restored"})
+    void suggestsOnlyTheOptionThatAppliesToTheDirectory(boolean isCopy, String expectedOption, String otherOption) {
+        startCluster(3);
+        var image = first.getMachine().getDisk().createImage();
+        scenario.getNode(1).getMachine().losePower();
+        scenario.getNode(2).getMachine().losePower();
+
+        restartAfterPowerLoss(() -> {
+            if (isCopy) {
+                first.getMachine().getDisk().restoreFiles(image);
+            }
+        });
+
+        assertThat(first.getDataNode()
+                        .getShard(0)
+                        .convergence()
+                        .getStatus()
+                        .unreadyRanges()
+                        .toString())
+                .contains("tutti trust-disk " + expectedOption)
+                .doesNotContain(otherOption);
     }
 
     @Test

@@ -13,6 +13,7 @@ import dev.tutti.core.data.RowSlice;
 import dev.tutti.core.data.Tokens;
 import dev.tutti.core.runtime.MessageType;
 import dev.tutti.replication.DiskOverride;
+import dev.tutti.replication.convergence.ConvergenceStatus;
 import dev.tutti.replication.convergence.recovery.ReplicaEligibility;
 import dev.tutti.replication.request.ConfirmationOutcome;
 import dev.tutti.replication.request.ConsistencyLevel;
@@ -125,6 +126,25 @@ class ReplicaExclusionTest {
         rack.forEach(SimulatedNode::start);
         scenario.converge();
         replicas.forEach(node -> assertThat(scenario.getCopy(node, key)).containsExactly(1, 2, 3));
+    }
+
+    /** The status would call a transfer stalled once it has made no progress for a while. */
+    @Test
+    void reportsNoTransferWhileRebuildOnlyWaitsForExcludedPeer() {
+        stopRack();
+        restarted.getMachine().losePower();
+        restarted.getMachine().getDisk().erase();
+        restarted.setReplacedAddress(restarted.getAddress());
+        restarted.start();
+        waitUntilVoting(restarted);
+        scenario.simulation.runFor(SETTLING_TIME);
+
+        ConvergenceStatus status =
+                restarted.getDataNode().getShard(0).convergence().getStatus();
+
+        assertThat(status.moves()).isEmpty();
+        assertThat(status.catchUps()).isEmpty();
+        assertThat(status.unreadyRanges().toString()).contains("waiting for", absent.getAddress());
     }
 
     @Test
