@@ -52,9 +52,14 @@ public enum InternalTable {
         return isOwnedByKeyspace;
     }
 
+    /** Returns the grace period of every internal table. */
+    public static int getGraceSeconds(ClusterIdentity identity) {
+        return Math.clamp(identity.minGraceSeconds(), MIN_GRACE_SECONDS, MAX_GRACE_SECONDS);
+    }
+
     /** Returns the internal tables of all kinds, ascending by id. */
     static List<TableMetadata> deriveTables(ClusterIdentity identity, Schema schema) {
-        int graceSeconds = Math.clamp(identity.minGraceSeconds(), MIN_GRACE_SECONDS, MAX_GRACE_SECONDS);
+        int graceSeconds = getGraceSeconds(identity);
         var tables = new ArrayList<TableMetadata>();
         for (InternalTable kind : KINDS) {
             if (kind.isOwnedByKeyspace) {

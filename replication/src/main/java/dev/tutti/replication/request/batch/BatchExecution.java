@@ -45,6 +45,10 @@ final class BatchExecution {
     private final ConsistencyLevel consistency;
     private final RequestCallback<WriteAcknowledgement> callback;
     private long entryTimestamp = Long.MIN_VALUE;
+
+    /** A mark that was acknowledged before this time is known to this attempt. */
+    private long observationNanos;
+
     private boolean isLogged;
     private @Nullable RequestFailure backdatedRefusal;
 
@@ -71,8 +75,9 @@ final class BatchExecution {
             callback.onFailure(refusal);
             return;
         }
+        observationNanos = getNowNanos();
         writeEntry(
-                encodeRows(BatchState.LOGGED, Atoms.NO_EXPIRY),
+                encodeRows(BatchState.LOGGED, advanceTimestamp(), Atoms.NO_EXPIRY),
                 time,
                 clockDependency,
                 () -> handleLogged(logListener),
@@ -95,8 +100,9 @@ final class BatchExecution {
         }
     }
 
-    /** @param header as a majority has returned it */
-    void startAsReplica(BatchRows.Header header) {
+    /** @param header as a majority has returned it to a read that began at readStartNanos */
+    void startAsReplica(BatchRows.Header header, long readStartNanos) {
+        observationNanos = readStartNanos;
         isLogged = true;
         entryTimestamp = header.timestamp();
         RequestFailure refusal = checkAvailability();
@@ -110,11 +116,37 @@ final class BatchExecution {
     /** An entry that reached only a minority can appear much later, when some of its tables would refuse their mutations. */
     private void markStarted(BatchState state, Runnable writer) {
         RequestFailure refusal = state == BatchState.STARTED ? null : checkStartAge();
-        if (refusal == null) {
-            rewriteEntry(encodeRows(BatchState.STARTED, Atoms.NO_EXPIRY), writer, this::fail);
-        } else {
-            abandon(refusal);
+        if (refusal != null) {
+            abandon(refusal, chooseTimestampBelowMarks());
+            return;
         }
+        long startNanos = getNowNanos();
+        Runnable successHandler = () -> {
+            boolean isSlow = TimeUnit.NANOSECONDS.toMicros(getNowNanos() - startNanos) > getAbandonmentLagMicros() / 2;
+            if (isSlow && state != BatchState.STARTED) {
+                // An attempt that has missed this mark may outrank it, but not a mark that follows its acknowledgement.
+                markStarted(BatchState.STARTED, writer);
+            } else {
+                writer.run();
+            }
+        };
+        rewriteEntry(encodeRows(BatchState.STARTED, advanceTimestamp(), Atoms.NO_EXPIRY), successHandler, this::fail);
+    }
+
+    /**
+     * Returns the timestamp that abandons an unstarted entry. It is below that of any mark that this attempt has missed, and
+     * after which mutations are written. See journal/bugs/replication/batch-abandoned-while-started.md.
+     */
+    private long chooseTimestampBelowMarks() {
+        long observationMicros = getClusterMicros() - TimeUnit.NANOSECONDS.toMicros(getNowNanos() - observationNanos);
+        return Math.max(entryTimestamp + 1, observationMicros - getAbandonmentLagMicros());
+    }
+
+    /** The batch log accepts a timestamp of this age. One half covers a mark's duration, and the other the clocks' offset. */
+    private long getAbandonmentLagMicros() {
+        return TimeUnit.SECONDS.toMicros(
+                        InternalTable.getGraceSeconds(coordinator.getMetadata().getIdentity()))
+                / 2;
     }
 
     private @Nullable RequestFailure checkAvailability() {
@@ -186,7 +218,7 @@ final class BatchExecution {
     /** Every mutation now has a majority, or is refused for good. If the deletion fails, a replay repeats the batch. */
     private void finish() {
         if (backdatedRefusal != null) {
-            abandon(backdatedRefusal);
+            abandon(backdatedRefusal, advanceTimestamp());
             return;
         }
         long retentionMicros = Long.MIN_VALUE;
@@ -194,19 +226,19 @@ final class BatchExecution {
             retentionMicros = Math.max(retentionMicros, retention.expiryMicros());
         }
         byte[] rows = retentionMicros > getClusterMicros()
-                ? encodeRows(BatchState.FINISHED, TimeUnit.MICROSECONDS.toSeconds(retentionMicros))
+                ? encodeRows(BatchState.FINISHED, advanceTimestamp(), TimeUnit.MICROSECONDS.toSeconds(retentionMicros))
                 : BatchRows.encodeDeletion(advanceTimestamp());
         rewriteEntry(rows, () -> {}, _ -> {});
         callback.onSuccess(WriteAcknowledgement.DURABLE);
     }
 
-    private void abandon(RequestFailure cause) {
+    private void abandon(RequestFailure cause, long timestamp) {
         List<PartitionKey> keys = entry.mutations().stream()
                 .map(Mutation::key)
                 .limit(MAX_LOGGED_KEY_COUNT)
                 .toList();
         rewriteEntry(
-                encodeRows(BatchState.ABANDONED, coordinator.getWallSeconds() + ABANDONED_RETENTION_SECONDS),
+                encodeRows(BatchState.ABANDONED, timestamp, coordinator.getWallSeconds() + ABANDONED_RETENTION_SECONDS),
                 () -> {
                     LOGGER.warn(
                             "A logged batch of {} partitions may be partial, because it could not be finished in time: {}. It writes {}",
@@ -222,9 +254,9 @@ final class BatchExecution {
         callback.onFailure(isLogged ? failure.toUnknownOutcome("the writes were logged") : failure);
     }
 
-    private byte[] encodeRows(BatchState state, long expirySeconds) {
+    private byte[] encodeRows(BatchState state, long timestamp, long expirySeconds) {
         return BatchRows.encodeEntry(
-                new BatchRows.Header(state, encodedEntry.length, advanceTimestamp(), expirySeconds), encodedEntry);
+                new BatchRows.Header(state, encodedEntry.length, timestamp, expirySeconds), encodedEntry);
     }
 
     private long advanceTimestamp() {
@@ -289,10 +321,11 @@ final class BatchExecution {
 
     /** Replicas have checked the request's time with the entry, so later writes do not depend on this node's clock. */
     private RequestTime readTime() {
-        return new RequestTime(
-                coordinator.getTimeService().readMaxSharedWallMicros(),
-                coordinator.context.shard.getMonotonicNanos(),
-                0);
+        return new RequestTime(coordinator.getTimeService().readMaxSharedWallMicros(), getNowNanos(), 0);
+    }
+
+    private long getNowNanos() {
+        return coordinator.context.shard.getMonotonicNanos();
     }
 
     private long getClusterMicros() {

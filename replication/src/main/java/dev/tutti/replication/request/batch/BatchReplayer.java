@@ -96,6 +96,8 @@ public final class BatchReplayer implements InternalTableScanner.Listener {
             recordOpenPartition(key, timestamp);
             return;
         }
+        // A mark can outrank an abandonment, and the batch is then finished after all.
+        expirySecondsByAbandonedKey.remove(key);
         OpenEntry entry = openEntries.get(key);
         if (entry != null && entry.timestamp <= timestamp) {
             openEntries.remove(key);
@@ -225,6 +227,7 @@ public final class BatchReplayer implements InternalTableScanner.Listener {
     /** This replica may have missed the deletion of the entry, or its start, so a majority decides. */
     private CompletableFuture<Void> replay(PartitionKey key) {
         var reader = new BatchReader(coordinator, key, ConsistencyLevel.findMajority(coordinator.getMetadata(), key));
+        long readStartNanos = shard.getMonotonicNanos();
         return reader.readHeader()
                 .thenCompose(found -> found.filter(header -> header.state().needsReplay())
                         .map(header -> shard.loop()
@@ -232,18 +235,19 @@ public final class BatchReplayer implements InternalTableScanner.Listener {
                                 .callReserved(
                                         MemoryPool.BACKGROUND,
                                         ENTRY_COPY_COUNT * header.byteCount(),
-                                        () -> reader.readEntry(header).thenCompose(entry -> execute(entry, header))))
+                                        () -> reader.readEntry(header)
+                                                .thenCompose(entry -> execute(entry, header, readStartNanos))))
                         .orElseGet(() -> CompletableFuture.completedFuture(null)));
     }
 
-    private CompletableFuture<Void> execute(Optional<BatchEntry> entry, BatchRows.Header header) {
+    private CompletableFuture<Void> execute(Optional<BatchEntry> entry, BatchRows.Header header, long readStartNanos) {
         if (entry.isEmpty()
                 || entry.get().plannedEpoch() > coordinator.getMetadata().getEpoch()) {
             return CompletableFuture.completedFuture(null);
         }
         return RequestFuture.<WriteAcknowledgement>startRequest(
                         callback -> new BatchExecution(coordinator, entry.get(), ConsistencyLevel.ONE, callback)
-                                .startAsReplica(header))
+                                .startAsReplica(header, readStartNanos))
                 .thenRun(() -> replayedCount++);
     }
 }

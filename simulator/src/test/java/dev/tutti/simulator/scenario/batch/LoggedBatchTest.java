@@ -24,11 +24,15 @@ import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.simulator.statement.CqlClient;
 import dev.tutti.simulator.statement.CqlResponse;
 import dev.tutti.simulator.statement.FrontEnds;
+import dev.tutti.testkit.simulation.SimulatedNetwork.Message;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One scenario per rule of docs/internals/batches.md. */
 class LoggedBatchTest {
@@ -242,6 +246,47 @@ class LoggedBatchTest {
         batches.waitForReplays();
 
         assertThat(batches.readValues(FIRST_TABLE, SECOND_TABLE)).containsExactly(1, 1);
+    }
+
+    /**
+     * The entry is acknowledged just before half the grace period ends. The coordinator's mark then reaches the replicas after
+     * a replay has read the entry as unstarted, and the coordinator writes one of the two tables.
+     */
+    @ParameterizedTest
+    @ValueSource(ints = {1_000, 1_800})
+    void finishesABatchThatIsMarkedAsStartedWhileAReplayAbandonsIt(int markDelayMillis) {
+        var batches = new BatchScenario(SHORT_GRACE_SECONDS, false);
+        batches.simulation.runFor(Duration.ofSeconds(SHORT_GRACE_SECONDS));
+        String address = batches.coordinator.getAddress();
+        Predicate<Message> isLost = batches.isWriteTo(SECOND_TABLE).or(BatchScenario::isRepair);
+        long startMicros = batches.scenario.getTimestamp();
+        batches.drop(message -> {
+            long elapsedMillis = (batches.scenario.getTimestamp() - startMicros) / 1_000;
+            boolean isEntryResponse = message.type() == MessageType.WRITE_RESPONSE && elapsedMillis < 1_000;
+            boolean isMark = BatchScenario.isLogWrite(message)
+                    && message.sender().address().equals(address)
+                    && elapsedMillis > 1_000
+                    && elapsedMillis < 2_000;
+            if (isEntryResponse || isMark) {
+                batches.simulation.schedule(
+                        Duration.ofMillis(isMark ? markDelayMillis : 1_800).toNanos(),
+                        () -> batches.simulation.getNetwork().deliver(message));
+                return true;
+            }
+            // The coordinator's own replica has the mark at once, so it must take no part in a replay's read.
+            return isLost.test(message)
+                    || (message.type() == MessageType.READ_REQUEST
+                            && message.target().address().equals(address));
+        });
+        var _ = batches.start(QUORUM, backdateBatch(batches, 18.1));
+        batches.simulation.runFor(Duration.ofMillis(3_700));
+        batches.coordinator.getMachine().killProcess();
+        batches.drop(_ -> false);
+
+        batches.waitForReplays();
+
+        assertThat(batches.readValues(FIRST_TABLE, SECOND_TABLE)).containsExactly(1, 1);
+        assertThat(BatchWorkload.countAbandonedBatches(batches.cluster)).isZero();
     }
 
     private static String backdateBatch(BatchScenario batches, double ageSeconds) {
