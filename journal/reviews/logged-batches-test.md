@@ -34,7 +34,7 @@ The first two rows ran with all fixes but that of the large batch.
 
 - A replay starts at the first mutation and stops at the first refusal. Under lasting overload, a large batch may need many replays, and each rewrites the entry.
 - One replay can abandon an entry at half the grace period while another marks it as started. That was later [reproduced and fixed](../bugs/replication/batch-abandoned-while-started.md).
-- Lowering `gc_grace_seconds` or ending `import_mode` can make a table refuse the mutations of an unfinished batch.
+- Lowering `gc_grace_seconds` or ending `import_mode` can make a table refuse the mutations of an unfinished batch. That was later [reproduced and fixed](../bugs/replication/lowered-grace-leaves-batch-partial.md).
 - A snapshot lacks tables that were created after it began, and so their part of a batch.
 - An abandoned entry causes the warning of a partial batch even if nothing was written.
 - Not run: full disks, a rolling upgrade, concurrent snapshots, keyspaces of different replication factors under faults, and the rescan of ballots on real nodes.

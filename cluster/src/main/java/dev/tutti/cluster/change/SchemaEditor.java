@@ -302,17 +302,13 @@ record SchemaEditor(MetadataBuilder builder) {
         // A floor in the future, from clocks that were ahead, would refuse every write. The cluster clock is no
         // bound, since it lags after a stop of all nodes.
         long floorMicros = Math.min(inheritance.timestampFloorMicros(), builder.wallMicros);
-        GracePolicy policy = table.gracePolicy();
         putTable(
                 table,
                 table.columns(),
                 table.droppedColumnIds(),
                 List.copyOf(drops),
                 table.options(),
-                new GracePolicy(
-                        policy.graceMicros(),
-                        policy.creationMicros(),
-                        Math.max(policy.timestampFloorMicros(), floorMicros)));
+                table.gracePolicy().raiseFloor(floorMicros));
     }
 
     private void correctCreationTimes() {
@@ -325,14 +321,13 @@ record SchemaEditor(MetadataBuilder builder) {
                 NOT_FOUND,
                 "nothing was recorded after nowMicros=" + builder.latestMicros);
         for (TableMetadata table : tables) {
-            GracePolicy policy = table.gracePolicy();
             putTable(
                     table,
                     table.columns(),
                     table.droppedColumnIds(),
                     table.columnDrops(),
                     table.options(),
-                    new GracePolicy(policy.graceMicros(), builder.latestMicros, policy.timestampFloorMicros()));
+                    table.gracePolicy().withCreation(builder.latestMicros));
         }
     }
 
@@ -343,8 +338,11 @@ record SchemaEditor(MetadataBuilder builder) {
             List<ColumnDrop> drops,
             TableOptions options) {
         checkCounters(columns, options);
-        GracePolicy policy =
-                table.gracePolicy().withGrace(computeGraceMicros(columns, options), builder.confirmedMicros);
+        GracePolicy policy = table.gracePolicy()
+                .withGrace(
+                        computeGraceMicros(columns, options),
+                        builder.confirmedMicros,
+                        builder.isEnabled(ClusterFeature.LOGGED_BATCHES));
         putTable(table, columns, droppedIds, drops, options, policy);
     }
 

@@ -9,19 +9,26 @@ import java.util.concurrent.TimeUnit;
  * @param graceMicros the table's grace period, raised to the cluster's minimum
  * @param creationMicros the wall time at which the table was created or last truncated
  * @param timestampFloorMicros the highest timestamp that an earlier grace period refused, or {@link Long#MIN_VALUE}
+ * @param pauseEndMicros the time before which the table purges nothing, because its period was lowered; 0 if it never was
  */
-public record GracePolicy(long graceMicros, long creationMicros, long timestampFloorMicros) {
+public record GracePolicy(long graceMicros, long creationMicros, long timestampFloorMicros, long pauseEndMicros) {
     /** The period of a table in import mode. It is over 100,000 years, yet adding a time to it cannot overflow. */
     public static final long ENDLESS_GRACE_MICROS = Long.MAX_VALUE / 2;
 
     private static final long MAX_CREATION_LEAD_MICROS = TimeUnit.SECONDS.toMicros(10);
 
+    public GracePolicy(long graceMicros, long creationMicros, long timestampFloorMicros) {
+        this(graceMicros, creationMicros, timestampFloorMicros, 0);
+    }
+
     /**
      * Returns the highest HLC time, timestamp and expiry of a tombstone that may be purged at a range watermark, or
-     * {@link Long#MIN_VALUE} while the table is younger than its grace period.
+     * {@link Long#MIN_VALUE} while the table is younger than its grace period, or purging is paused.
      */
     public long getPurgeHorizonMicros(long watermarkMicros) {
-        return watermarkMicros < creationMicros + graceMicros ? Long.MIN_VALUE : watermarkMicros - graceMicros;
+        return watermarkMicros < Math.max(creationMicros + graceMicros, pauseEndMicros)
+                ? Long.MIN_VALUE
+                : watermarkMicros - graceMicros;
     }
 
     /** Returns whether a write with this timestamp must be refused when its HLC time is hlcTimeMicros. */
@@ -54,10 +61,27 @@ public record GracePolicy(long graceMicros, long creationMicros, long timestampF
         return recordedMicros > nowMicros + MAX_CREATION_LEAD_MICROS;
     }
 
-    /** Changes the grace period at wall time nowMicros. What was refused then stays refused. */
-    public GracePolicy withGrace(long newGraceMicros, long nowMicros) {
-        return newGraceMicros == graceMicros
-                ? this
-                : new GracePolicy(newGraceMicros, creationMicros, getRefusalHorizonMicros(nowMicros));
+    /**
+     * Changes the grace period at wall time nowMicros. What was refused then stays refused.
+     *
+     * @param mayHaveBatches whether a logged batch may be unfinished. A lower period then applies only after half its length,
+     *     which is the outage that such a batch must survive
+     */
+    public GracePolicy withGrace(long newGraceMicros, long nowMicros, boolean mayHaveBatches) {
+        if (newGraceMicros == graceMicros) {
+            return this;
+        }
+        long newPauseEndMicros =
+                mayHaveBatches && newGraceMicros < graceMicros ? nowMicros + newGraceMicros / 2 : pauseEndMicros;
+        return new GracePolicy(newGraceMicros, creationMicros, getRefusalHorizonMicros(nowMicros), newPauseEndMicros);
+    }
+
+    public GracePolicy withCreation(long newCreationMicros) {
+        return new GracePolicy(graceMicros, newCreationMicros, timestampFloorMicros, pauseEndMicros);
+    }
+
+    public GracePolicy raiseFloor(long floorMicros) {
+        return new GracePolicy(
+                graceMicros, creationMicros, Math.max(timestampFloorMicros, floorMicros), pauseEndMicros);
     }
 }

@@ -32,6 +32,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One scenario per rule of docs/internals/batches.md. */
@@ -287,6 +288,38 @@ class LoggedBatchTest {
 
         assertThat(batches.readValues(FIRST_TABLE, SECOND_TABLE)).containsExactly(1, 1);
         assertThat(BatchWorkload.countAbandonedBatches(batches.cluster)).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 0", "false, 12", "true, 0", "true, 12"})
+    void finishesABackdatedBatchWhoseGracePeriodIsLowered(boolean isImport, int outageSeconds) {
+        var batches = new BatchScenario();
+        batches.execute("ALTER TABLE " + SECOND_TABLE + " WITH import_mode = " + isImport);
+        batches.simulation.runFor(Duration.ofSeconds(SHORT_GRACE_SECONDS));
+        String batch = backdateBatch(batches, 2 * SHORT_GRACE_SECONDS);
+        batches.interruptBatch(QUORUM, batch, SECOND_TABLE);
+        batches.drop(batches.isWriteTo(SECOND_TABLE).or(BatchScenario::isRepair));
+        batches.execute("ALTER TABLE " + SECOND_TABLE + " WITH import_mode = false AND gc_grace_seconds = "
+                + SHORT_GRACE_SECONDS);
+        batches.simulation.runFor(Duration.ofSeconds(outageSeconds));
+        batches.drop(_ -> false);
+
+        batches.waitForReplays();
+
+        assertThat(batches.readValues(FIRST_TABLE, SECOND_TABLE)).containsExactly(1, 1);
+    }
+
+    @Test
+    void refusesANewBackdatedBatchOnceTheGracePeriodIsLowered() {
+        var batches = new BatchScenario();
+        batches.simulation.runFor(Duration.ofSeconds(SHORT_GRACE_SECONDS));
+        batches.execute("ALTER TABLE " + SECOND_TABLE + " WITH gc_grace_seconds = " + SHORT_GRACE_SECONDS);
+
+        CqlResponse response = batches.start(QUORUM, backdateBatch(batches, 2 * SHORT_GRACE_SECONDS))
+                .resultNow();
+
+        assertThat(response.message()).contains("half the grace period of table second");
+        assertThat(batches.readValues(FIRST_TABLE, SECOND_TABLE)).isEmpty();
     }
 
     private static String backdateBatch(BatchScenario batches, double ageSeconds) {

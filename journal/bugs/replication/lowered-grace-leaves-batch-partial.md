@@ -1,0 +1,23 @@
+# Lowering a grace period left a backdated batch partial
+
+**Found by** reading, in a [review](../../reviews/logged-batches-test.md), and then reproduced in the simulator.
+
+**Symptom.** A logged batch had old timestamps that its tables accepted. Before it was finished, `ALTER TABLE` lowered one table's `gc_grace_seconds` below their age, or ended its `import_mode`.
+That table refused its mutation, and the other kept its own.
+
+**Cause.** The new period applied at once, both to the refusal of old timestamps and to purging.
+
+| Option | Verdict |
+|---|---|
+| Exempt replays from the refusal | Deletes may be purged already, so rows could return |
+| `ALTER TABLE` waits until no older batch is unfinished | It needs a survey of the batch log, which is a new message, and every range's quorum |
+| Refuse every logged batch that the least grace period could reject | Exact, but that is any timestamp older than 15 s. It would break every application that writes event times with `USING TIMESTAMP` |
+| Move the table's creation time, so that it counts as young again | The repair lag and the order of statements use that time too |
+| The table purges nothing, and refuses no further timestamp, for half the new period | Chosen. That is the outage which a batch must survive. `GracePolicy.pauseEndMicros` holds its end |
+
+A new batch with such timestamps is refused at once, because the check of its age looks half a period ahead.
+
+**Cost.** Tombstones from before the statement are purged up to half the new period later. With the default period, that is five days after the end of an import.
+A further lowering replaces the pause, so `gc_grace_seconds = 0` frees space after half of `cluster.min_grace`. A cluster that still has a node of 052ba24f has no logged batches, and no pause.
+
+**Tests.** `finishesABackdatedBatchWhoseGracePeriodIsLowered` and `refusesANewBackdatedBatchOnceTheGracePeriodIsLowered` in `LoggedBatchTest`.
