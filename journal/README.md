@@ -300,6 +300,7 @@
 
 ## bugs/membership
 
+- [Joiners and lost nodes became metadata acceptors](bugs/membership/acceptors-that-cannot-vote.md)
 - [Logged batches were refused beside a dead joiner](bugs/membership/batch-skips-demotion.md)
 - [`decommission` waited forever after an early cancellation](bugs/membership/decommission-cancelled-early.md)
 - [`decommission` succeeded while the node still held its ranges](bugs/membership/decommission-new-address.md)
@@ -340,6 +341,7 @@
 - [A backdated batch stayed partial after a short outage](bugs/replication/backdated-batch-abandoned.md)
 - [Repeated pulls of one backlog exceed the simulator's limit](bugs/replication/backlog-pulls-exceed-deadline.md)
 - [Recent differences starved a range's backlog](bugs/replication/backlog-starved-by-recent-pulls.md)
+- [A replay abandoned a batch that its coordinator was starting](bugs/replication/batch-abandoned-while-started.md)
 - [Replays of a large backlog of batches overload the replicas](bugs/replication/batch-replays-overload-replicas.md)
 - [Damage after a cancelled move left half of a write](bugs/replication/cancelled-source-tears-write.md)
 - [A catch-up over many deleted rows never ended](bugs/replication/catch-up-over-deleted-rows.md)
@@ -348,6 +350,7 @@
 - [`status --require-converged` passed while copies lacked writes](bugs/replication/false-convergence-after-stop.md)
 - [Large rows delay repair (open)](bugs/replication/large-rows-delay-repair.md)
 - [After lowering the factor to one, a drop did not wait for the three current replicas](bugs/replication/lowered-factor-skips-adoption.md)
+- [Lowering a grace period left a backdated batch partial](bugs/replication/lowered-grace-leaves-batch-partial.md)
 - [The purge fence fell behind earlier writes after a stop of all nodes](bugs/replication/purge-fence-recedes-after-stop.md)
 - [With fewer nodes than the factor, quorums shrank while ranges moved](bugs/replication/quorum-shrinks-during-move.md)
 - [A failed read repair blamed a restart](bugs/replication/read-repair-failure-unnamed.md)

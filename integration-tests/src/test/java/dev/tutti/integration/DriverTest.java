@@ -42,7 +42,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * contact point is down, and reconnect to it. The other languages' programs are in {@code src/test/drivers}.
  */
 class DriverTest {
-    private static final Path DRIVERS = Path.of("src", "test", "drivers").toAbsolutePath();
+    static final Path DRIVERS = Path.of("src", "test", "drivers").toAbsolutePath();
     static final Path PYTHON_DRIVER = Path.of("/usr/lib/python3/dist-packages/cassandra");
     static final Path NODE_DRIVER = DRIVERS.resolve("node/node_modules/cassandra-driver");
     static final Path GO_DRIVER = Path.of("/usr/share/gocode/src/github.com/gocql/gocql");
