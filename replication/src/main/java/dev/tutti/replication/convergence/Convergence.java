@@ -13,6 +13,7 @@ import dev.tutti.replication.convergence.pull.PartitionRepairer;
 import dev.tutti.replication.convergence.pull.Pull;
 import dev.tutti.replication.convergence.pull.PullResponder;
 import dev.tutti.replication.convergence.pull.PullScheduler;
+import dev.tutti.replication.convergence.pull.RangePull;
 import dev.tutti.replication.convergence.purge.PurgeRules;
 import dev.tutti.replication.convergence.recovery.CoverageTracker;
 import dev.tutti.replication.convergence.recovery.Discarder;
@@ -376,6 +377,11 @@ public final class Convergence {
     /** The operator's override: lets the overridable replicas that satisfy isPermitted answer, and returns them. */
     public List<UnreadyReplica> overrideReadReadiness(Predicate<UnreadyReplica> isPermitted) {
         return readiness.overrideReadiness(isPermitted);
+    }
+
+    /** See {@link PullScheduler#listRunningPulls}. */
+    public List<RangePull> listRunningPulls() {
+        return pulls.listRunningPulls();
     }
 
     public ConvergenceStatus getStatus() {

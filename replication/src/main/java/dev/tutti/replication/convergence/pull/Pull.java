@@ -67,6 +67,7 @@ public final class Pull {
     private final PeerShard source;
     private final long incarnationChangeCount;
     private final boolean advancesLinks;
+    private final long startNanos;
     private long checkedChangeCount = -1;
     private boolean isImporting;
     private long observedSourcePosition = -1;
@@ -76,6 +77,7 @@ public final class Pull {
         this.factory = factory;
         context = factory.context();
         this.links = links;
+        startNanos = context.getNowNanos();
         source = links.getFirst().peer;
         incarnationChangeCount = source.getIncarnationChangeCount();
         boolean isAudit = scope.purpose() == Purpose.AUDIT;
@@ -125,6 +127,21 @@ public final class Pull {
                     checkLinks();
                     return response;
                 });
+    }
+
+    long getStartNanos() {
+        return startNanos;
+    }
+
+    List<RangePull> listRangePulls() {
+        return IntStream.range(0, links.size())
+                .mapToObj(index -> new RangePull(
+                        links.get(index).replica.getId(),
+                        getVersion(index),
+                        source.endpoint,
+                        startNanos,
+                        getTally().sourceRowCount()))
+                .toList();
     }
 
     Tally getTally() {

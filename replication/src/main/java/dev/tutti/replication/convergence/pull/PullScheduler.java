@@ -16,6 +16,7 @@ import dev.tutti.replication.transfer.Purpose;
 import dev.tutti.replication.transfer.TransferException;
 import dev.tutti.replication.transfer.TransferReceiver.Tally;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
@@ -98,6 +99,7 @@ public final class PullScheduler {
     private final TransferProgress catchUpProgress = new TransferProgress();
     private final Runnable progressListener;
     private final Map<LaneKind, Lane> lanes = new EnumMap<>(LaneKind.class);
+    private final List<Pull> runningPulls = new ArrayList<>();
     private long pulledRangeCount;
 
     public PullScheduler(
@@ -122,6 +124,14 @@ public final class PullScheduler {
 
     public long getPulledRangeCount() {
         return pulledRangeCount;
+    }
+
+    /** Returns one entry per range of each running pull that has received a page with rows. */
+    public List<RangePull> listRunningPulls() {
+        return runningPulls.stream()
+                .filter(pull -> pull.getTally().sourceRowCount() > 0)
+                .flatMap(pull -> pull.listRangePulls().stream())
+                .toList();
     }
 
     /** Returns the progress of bootstraps and rebuilds. */
@@ -219,11 +229,34 @@ public final class PullScheduler {
             if (link.needsPull()
                     && (requiredPeer == null || link.peer.equals(requiredPeer))
                     && getLaneKind(link, nowNanos) == kind
+                    && (kind != LaneKind.BACKLOG || !isPostponed(link, nowNanos))
                     && (chosen == null || isPreferred(link, chosen))) {
                 chosen = link;
             }
         }
         return chosen;
+    }
+
+    /**
+     * Returns whether a pull over another link would raise completeHlcTime sooner. A pull may compare every row above that
+     * time, so each one that leaves it unchanged can cost a further pass over the backlog.
+     */
+    private boolean isPostponed(ReplicaLink link, long nowNanos) {
+        List<ReplicaLink> candidates = link.replica.getLinks().stream()
+                .filter(other -> other.needsPull() && getLaneKind(other, nowNanos) != null)
+                .toList();
+        long thresholdMicros = context.settings().getLagThresholdMicros();
+        long maxCompleteHlcTime = Arrays.stream(Pull.collect(candidates, ReplicaLink::getReportedCompleteHlcTime))
+                .max()
+                .orElseThrow();
+        if (maxCompleteHlcTime - link.replica.getCompleteHlcTime() > thresholdMicros) {
+            // The replica takes its source's completeHlcTime, which spares it the backlogs of the other peers.
+            return maxCompleteHlcTime - link.getReportedCompleteHlcTime() > thresholdMicros;
+        }
+        // Otherwise completeHlcTime follows the link that is furthest behind.
+        return candidates.stream()
+                .anyMatch(other ->
+                        link.getVerifiedProgressHlcTime() - other.getVerifiedProgressHlcTime() > thresholdMicros);
     }
 
     private static boolean isPreferred(ReplicaLink link, ReplicaLink other) {
@@ -273,13 +306,14 @@ public final class PullScheduler {
                 links, choosePurpose(kind, links), closedTimestampPublisher.getDurableClosedTimestamp());
         long generation = table.getRestarts().getGeneration();
         var localTotals = new Long[links.size()];
-        long startNanos = context.getNowNanos();
+        runningPulls.add(pull);
         lane.runningPullCount++;
         peer.recordPullStart();
         links.forEach(link -> link.replica.setBusy(true));
         var completion = pull.run(response -> checkSource(kind, links, response, localTotals))
                 .handle((response, failure) -> {
                     Tally tally = pull.getTally();
+                    runningPulls.remove(pull);
                     lane.runningPullCount--;
                     peer.recordPullEnd();
                     for (ReplicaLink link : links) {
@@ -303,7 +337,7 @@ public final class PullScheduler {
                         recordFailure(lane, peer, failure);
                         if (tally.hasRefusedRows()) {
                             resizeBatch(lane, links.size(), tally);
-                            delayPullsIfDiskIsFull(peer, context.getNowNanos() - startNanos);
+                            delayPullsIfDiskIsFull(peer, context.getNowNanos() - pull.getStartNanos());
                         }
                     }
                     (kind == LaneKind.SNAPSHOT ? bootstrapProgress : catchUpProgress)

@@ -162,6 +162,11 @@ public final class ReplicaLink {
         return Math.max(syncedHlcTime, replica.getCompleteHlcTime());
     }
 
+    /** Like {@link #getProgressHlcTime}, but counts only a pair watermark that can raise completeHlcTime at this version. */
+    public long getVerifiedProgressHlcTime() {
+        return Math.max(getVerifiedHlcTime(), replica.getCompleteHlcTime());
+    }
+
     /** Returns whether only a pull can advance the pair watermark, because the totals cannot be compared. */
     public boolean needsPull() {
         return !hasTotalOffset;
