@@ -110,3 +110,4 @@ No way to a wrong answer was found in these changes.
 
 `ProgressDeadline` still fails every permanent stall. But it counts the transfers of any node as progress, not those that the awaited step needs.
 So a step that stalls for over three minutes and then ends can pass, while unrelated pulls repeat. The extension applies to every layout, but is long only with small pages on slow disks.
+The limit has since been [replaced by one with a timer per range](../bugs/replication/backlog-pulls-exceed-deadline.md#the-limit).

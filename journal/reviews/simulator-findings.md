@@ -237,3 +237,4 @@ A sweep of 20,000 seeds from 72000000 on ran across the commits from ca92202b to
 The seeds 72301684 and 72303124 met [one fault of the checker](../bugs/clocks/superseded-expiry-false-violation.md), and pass with its fix.
 
 Five of the last 5,000 seeds still missed the limit of a recovery. Three of them were not examined, and report that the ring is changing: 72302881 and, with `OLD_DISKS`, 72203124 on commit 43e0032d, and 72204533 with `OLD_DISKS` on 382ff033.
+[The analysis of such seeds](../bugs/replication/backlog-pulls-exceed-deadline.md) found that the limit allowed one pass over the data, where the protocol needs several.

@@ -1,17 +1,85 @@
 # Repeated pulls of one backlog exceed the simulator's limit
 
-**Found by** the simulator: seed 72301543 on 43e0032d fails with `no progress: convergence lags`. The seed still fails.
+**Found by** the simulator: about one seed in 1,500 failed with `no progress`. The first that was examined is 72301543 on 43e0032d.
 
-**How it showed.** One of three nodes had a stalled disk for 282 s under load. The layout has pages of 512 bytes and disk accesses of up to 20 ms.
-Range 1 then had 6,283 rows to compare, and one pull of it took about 42 s. `ProgressDeadline` ended the wait after 233 s, during the last such pull.
-With a longer limit, for diagnosis only, the cluster converged after 261 s and passed every later check.
+**How it showed.** The failing layouts have pages of 32 to 512 bytes, disk accesses of up to 20 ms, and thousands of rows per range.
+One pull of a range then takes 40 to 290 s. In 72301543, `ProgressDeadline` ended the wait after 233 s. With a longer limit, for diagnosis
+only, the cluster converged after 261 s. The four pulls of one range into one node received 6,103, 561, 82 and 0 rows.
 
-**Cause.** Convergence is slow, and does not stall. A replica pulls the backlog from each peer in turn, and then compares all of it again.
-The stalled node's four pulls of range 1 received 6,103, 561, 82 and 0 rows. `ProgressDeadline` allows three minutes and one disk access per page, whatever the number of pulls.
-The trace suggests that the repetition comes from imports: an import from a third replica voids a pair watermark, in `PullResponder.chooseMinHlcTime`.
+## Cause
 
-The failure's message also shows `the source's ranges changed during the transfer`. That ended one pull after about a second, and is not the cause.
+None of the examined seeds is a stall. A log of every link's state at the start of each pull showed four reasons for the number of passes:
 
-**Proposed fix.** Avoid comparing a backlog again after an import. The limit is unchanged.
+| Reason | Example | Needed? |
+|---|---|---|
+| If all replicas lag, none has a complete HLC time to pass on. Each pulls every peer, one at a time | 80000123: one node pulled its three peers once each, in 123, 85 and 93 s. The limit was 307 s | Yes |
+| A pair watermark proves nothing at a new version of the replica set, or if its source was rebuilding. If the source has imported rows since, the next pull starts at the complete HLC time again | 80004890: the second pass over range 2 followed the end of a bootstrap. 80003841: one source of range 0 was rebuilding | Yes, with the present import token |
+| The scheduler ignored that one peer had become complete | 80003841: a node spent 100 s on an incomplete peer, while another was 293 s ahead | No |
+| The scheduler preferred the least busy peer, even if it had just pulled that one | 72302881 on 43e0032d: one node pulled a peer twice before it had pulled the fourth | No |
 
-**Test.** Only the seed.
+The first guess was that the import token alone was at fault. It makes a repeated pull expensive, but does not cause one.
+
+## The order of pulls
+
+`PullScheduler.isPostponed` removes the last two reasons. Both of its rules apply only to backlogs:
+
+1. If a peer's complete HLC time is ahead of the replica's by more than the lag threshold, only the peers about that far ahead are pulled.
+2. Otherwise a link waits for any link that is behind it by more than the threshold.
+
+Peers within the threshold still share the load.
+
+**Safety.** Only the choice among links that could be pulled anyway has changed. What a pull scans, and which watermarks it advances, is the same.
+A wrong or old report of a peer can only cause a worse choice.
+
+**Liveness.** Under either rule the best link is never postponed. A link waits only for one that can be pulled at that moment, and a failed pull
+makes its peer ineligible for a tick. A pull that succeeds raises the complete HLC time or the pair watermark that gave it priority.
+
+These are the virtual seconds from the end of the faults to convergence, on 54c58fbd and without a limit. The rules were switched on at the end of
+the faults, so that each seed had the same backlog in every column:
+
+| Seed | Old limit | Before | Rule 1 | Rule 2, with a threshold of 8 ticks | Both |
+|---|---|---|---|---|---|
+| 80000123 | 307 | 329 | 310 | 329 | 310 |
+| 80003841 | 378 | 464 | 452 | 479 | 466 |
+| 80005929 | 444 | 596 | 591 | 761 | 753 |
+| 80004890, `OLD_DISKS` | 280 | 404 | 375 | 369 | 341 |
+| 80008540, `OLD_DISKS` | 572 | 864 | 790 | 674 | 649 |
+| Sum | | 2,657 | 2,518 | 2,612 | 2,519 |
+
+The gain is 5%, and no seed meets the old limit. Rule 2 gains nothing in the sum. In 80005929 one range needed two more passes after its move had ended.
+The rule stays because it removes repetitions that have no purpose, which the new limit does not allow for.
+
+## The limit
+
+`ProgressDeadline` allowed three minutes and one pass over a node's data. Seed 80000123 shows that the protocol needs more without any repetition.
+[A review](../../reviews/second-independent-check.md) also found the limit too weak: any transfer extended any step. It was replaced:
+
+- A step that does not wait for pulls has a fixed three minutes again.
+- In a step that does, `StallTimers` keeps one timer for each lagging range, one for the ring and one for the step. A timer stops only while its own ranges are pulled, or wait on a shard that runs two other pulls.
+- The bound on the whole step adds the time during which some replica ran its first pull from some peer, at one version of a range. `PullHistory` measures that.
+
+| Behaviour | Fails |
+|---|---|
+| A stall of a range or of the ring, even while other ranges are pulled | Once its stalls add up to three minutes |
+| No page anywhere for 10 s | From three minutes on, as before |
+| Repeated pulls | When the time without any first pull exceeds the old limit |
+| A third pull of over 10 s by one pair, at one version | At the old limit |
+| An endless pull, or endless new versions | After the old limit and three further passes per peer |
+
+Two cases remain that the limit cannot judge. A second pull by one pair passes while other first pulls run, so `BacklogOrderTest` checks the order.
+A stall of a range does not count while one of its shards runs two other pulls, because it looks like a wait for a lane.
+
+The five seeds above pass with this limit, and so do 80012805 and, with `OLD_DISKS`, 80008996. No stall timer exceeded 4 s in any of them.
+The closest to its bound was 80008996, with 329 of 359 s.
+
+## Other options
+
+None of these was built.
+
+| Option | Verdict |
+|---|---|
+| Read the source's next page ahead | At most twice as fast, for twice the memory of a session. The number of passes stays |
+| Pull several peers of a range at once | A replica that lacks the backlog would receive it from each peer |
+| Let an import void the token only above the lowest HLC time of its rows | It would make most second passes cheap. It changes the proof behind the complete HLC time, and what is stored per link |
+
+**Tests.** Both tests of `BacklogOrderTest` fail without `isPostponed`. `RecoveryProgressTest` and `ProgressDeadlineTest` cover the limit.

@@ -60,7 +60,7 @@ final class RecoveryCheck {
         Duration maxClockOffset = cluster.getLayout().settings().cluster().maxClockOffset();
         long maxHlcTimeMicros =
                 cluster.getTrueWallMicros() + MAX_HLC_TIME_ERROR_FACTOR * maxClockOffset.toNanos() / 1_000;
-        cluster.waitUntilNone(() -> cluster.findUnsettledState(maxHlcTimeMicros)
+        cluster.waitUntilPulled(() -> cluster.findUnsettledState(maxHlcTimeMicros)
                 .or(this::findReplicaWithoutVote)
                 .or(() -> inspectReplicas(inspector -> {
                     inspector.requireIdenticalReplicas();

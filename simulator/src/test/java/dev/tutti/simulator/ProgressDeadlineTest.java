@@ -43,19 +43,19 @@ class ProgressDeadlineTest {
     }
 
     @Test
-    void failsEndlessTransfersAfterExtension() {
+    void failsAtTimeoutAlthoughRangesThatDoNotLagArePulled() {
         Duration duration = measureFailingStep(() -> {
             scenario.writeOnlyTo(List.of(scenario.getNode(0)), scenario.createKey(0), scenario.createValue(0, 1));
             scenario.simulation.runFor(TOLERANCE.dividedBy(2));
         });
 
-        assertThat(duration).isBetween(TIMEOUT.plus(TOLERANCE), TIMEOUT.multipliedBy(2));
+        assertThat(duration).isBetween(TIMEOUT, TIMEOUT.plus(TOLERANCE));
     }
 
     /** Returns the virtual time after which a step fails whose obstacle never ends. */
     private Duration measureFailingStep(Runnable pollAction) {
         long startNanos = scenario.simulation.getNowNanos();
-        assertThatThrownBy(() -> scenario.cluster.waitUntilNone(() -> {
+        assertThatThrownBy(() -> scenario.cluster.waitUntilPulled(() -> {
                     pollAction.run();
                     return Optional.of("a permanent obstacle");
                 }))

@@ -7,29 +7,41 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /**
- * The limit of one step of recovery: three minutes. With pages of one row on a slow disk, a few thousand rows need longer
- * than that. So the step may go on while pages keep being transferred, for at most one disk access per page of the
- * largest node's data.
+ * The limit of a step of recovery that waits for ranges. With pages of one row on a slow disk, a few thousand rows need
+ * longer than TIMEOUT. So the step may go on while pages keep being transferred, under two conditions:
+ *
+ * <ul>
+ *   <li>Nothing that it waits for has spent TIMEOUT without a pull of its own. See {@link StallTimers}.
+ *   <li>It exceeds TIMEOUT by at most one pass over a node's data, and the time of the pulls that {@link PullHistory}
+ *       finds needed.
+ * </ul>
  */
 final class ProgressDeadline {
-    private static final Duration TIMEOUT = Duration.ofMinutes(3);
-    private static final Duration MAX_PAGE_INTERVAL = Duration.ofSeconds(10);
+    static final Duration TIMEOUT = Duration.ofMinutes(3);
+
+    /** Before, during and after a move. It bounds an endless pull, and an endless series of versions. */
+    private static final int MAX_PASS_COUNT_PER_PEER = 3;
 
     private final SimulatedCluster cluster;
+    private final PullHistory pulls;
+    private final StallTimers stalls;
     private final long deadlineNanos;
     private long transferredBytes;
     private long lastPageNanos;
 
     ProgressDeadline(SimulatedCluster cluster) {
         this.cluster = cluster;
+        pulls = new PullHistory(cluster);
+        stalls = new StallTimers(cluster);
         lastPageNanos = cluster.getSimulation().getNowNanos();
         deadlineNanos = lastPageNanos + TIMEOUT.toNanos();
     }
 
     /** Call this at every poll. */
     boolean hasPassed() {
+        stalls.sampleRanges(pulls.samplePulls());
         long nowNanos = cluster.getSimulation().getNowNanos();
-        if (nowNanos < deadlineNanos - 2 * MAX_PAGE_INTERVAL.toNanos()) {
+        if (nowNanos < deadlineNanos - 2 * PullHistory.MAX_PAGE_INTERVAL.toNanos()) {
             return false;
         }
         long byteCount = cluster.listNodes(SimulatedNode::isServing).stream()
@@ -40,11 +52,19 @@ final class ProgressDeadline {
             lastPageNanos = nowNanos;
         }
         return nowNanos > deadlineNanos
-                && (nowNanos - lastPageNanos > MAX_PAGE_INTERVAL.toNanos()
-                        || nowNanos - deadlineNanos > computeTransferNanos());
+                && (nowNanos - lastPageNanos > PullHistory.MAX_PAGE_INTERVAL.toNanos()
+                        || stalls.getMaxStallNanos() > TIMEOUT.toNanos()
+                        || nowNanos - deadlineNanos > computeExtensionNanos());
     }
 
-    private long computeTransferNanos() {
+    private long computeExtensionNanos() {
+        long passNanos = computePassNanos();
+        int peerCount = cluster.getNodes().size() - 1;
+        return passNanos + Math.min(pulls.getNeededPullNanos(), passNanos * peerCount * MAX_PASS_COUNT_PER_PEER);
+    }
+
+    /** Returns one disk access per page of the largest node's data. */
+    private long computePassNanos() {
         long dataBytes = cluster.listNodes(SimulatedNode::isServing).stream()
                 .mapToLong(node -> sumShards(
                         node,

@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -201,11 +202,20 @@ public final class SimulatedCluster {
         this.failureHandler = failureHandler;
     }
 
-    /** Runs the simulation until findObstacle returns none, and fails with the last one at the {@link ProgressDeadline}. */
+    /** Runs the simulation until findObstacle returns none, and fails with the last one after three minutes. */
     public void waitUntilNone(Supplier<Optional<String>> findObstacle) {
-        var deadline = new ProgressDeadline(this);
+        long deadlineNanos = simulation.getNowNanos() + ProgressDeadline.TIMEOUT.toNanos();
+        waitUntilNone(findObstacle, () -> simulation.getNowNanos() > deadlineNanos);
+    }
+
+    /** Like {@link #waitUntilNone(Supplier)}, for obstacles that pulls remove. It fails at the {@link ProgressDeadline}. */
+    public void waitUntilPulled(Supplier<Optional<String>> findObstacle) {
+        waitUntilNone(findObstacle, new ProgressDeadline(this)::hasPassed);
+    }
+
+    private void waitUntilNone(Supplier<Optional<String>> findObstacle, BooleanSupplier hasDeadlinePassed) {
         for (Optional<String> obstacle = findObstacle.get(); obstacle.isPresent(); obstacle = findObstacle.get()) {
-            if (deadline.hasPassed()) {
+            if (hasDeadlinePassed.getAsBoolean()) {
                 throw new AssertionError("no progress: " + obstacle.get());
             }
             simulation.runFor(POLL_INTERVAL);
@@ -213,7 +223,7 @@ public final class SimulatedCluster {
     }
 
     public void waitUntilSettled(long minWatermarkMicros) {
-        waitUntilNone(() -> findUnsettledState(minWatermarkMicros));
+        waitUntilPulled(() -> findUnsettledState(minWatermarkMicros));
     }
 
     /**

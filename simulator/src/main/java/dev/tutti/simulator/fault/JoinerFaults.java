@@ -115,7 +115,7 @@ final class JoinerFaults {
         MovePhase phase = drawPhase();
         cluster.getSimulation().runUntil(() -> isIncoming(joiner, phase) || hasState(joiner, NodeState.NORMAL));
         supervisor.holdNode(joiner);
-        cluster.waitUntilNone(() -> findPromotion(joiner));
+        cluster.waitUntilPulled(() -> findPromotion(joiner));
         // A report that was in flight may have ended the join.
         if (hasState(joiner, NodeState.NORMAL)) {
             supervisor.releaseNode(joiner);
@@ -138,7 +138,7 @@ final class JoinerFaults {
             SimulatedNode rebooted = drawMember(List.of(joiner));
             LOGGER.info("rebooting {} beside the dead joiner", rebooted);
             rebooted.getMachine().losePower();
-            cluster.waitUntilNone(() -> cluster.findRangeWithoutVote(rebooted));
+            cluster.waitUntilPulled(() -> cluster.findRangeWithoutVote(rebooted));
             // Coordinators probe a node that was down.
             cluster.getSimulation()
                     .runFor(cluster.getLayout().settings().request().timeout().plus(Duration.ofSeconds(2)));

@@ -73,7 +73,7 @@ final class OutageFaults {
         SimulatedNode survivor = drawSurvivor(absent).orElseThrow();
         Optional<Runnable> loss = losses.prepareLoss(survivor);
         Runnable end = isolateNodes(absent);
-        cluster.waitUntilNone(() -> cluster.findUncoveredState(absent));
+        cluster.waitUntilPulled(() -> cluster.findUncoveredState(absent));
         if (hasSpareAcceptor(absent)) {
             loss.ifPresent(Runnable::run);
             waitUntilVoting(survivor);
@@ -91,7 +91,7 @@ final class OutageFaults {
 
     /** A node without ranges serves before its acceptor votes. Two acceptors that reboot together need the absent one. */
     private void waitUntilVoting(SimulatedNode node) {
-        cluster.waitUntilNone(() -> cluster.findRangeWithoutVote(node).or(() -> findAcceptorFence(node)));
+        cluster.waitUntilPulled(() -> cluster.findRangeWithoutVote(node).or(() -> findAcceptorFence(node)));
     }
 
     private Optional<String> findAcceptorFence(SimulatedNode node) {
