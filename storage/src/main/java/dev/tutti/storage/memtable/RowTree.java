@@ -4,7 +4,6 @@ import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.AtomCursor;
 import dev.tutti.core.data.RowCursor;
 import dev.tutti.storage.rows.RowChunks;
-import dev.tutti.storage.rows.RowPrefetcher;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,15 +43,6 @@ record RowTree(byte[] firstLeaf, long startHigh, long startLow, RowTree @Nullabl
     private int compareStart(byte[] rowKey, byte[] cell, RowCursor probe) {
         probe.reset(firstLeaf).next();
         return probe.comparePosition(rowKey, cell);
-    }
-
-    /** Loads children into the processor's cache with overlapping misses, and returns a value that depends on them. */
-    static long prefetchChildren(RowTree[] children) {
-        long sum = 0;
-        for (RowTree child : children) {
-            sum += child.startHigh;
-        }
-        return sum;
     }
 
     /** Returns the index of the last child that starts below the position (or at it, if isInclusive), or else 0. */
@@ -127,12 +117,7 @@ record RowTree(byte[] firstLeaf, long startHigh, long startLow, RowTree @Nullabl
 
         private boolean moveToSibling(int index, RowCursor target) {
             siblingIndex = index;
-            return moveToLeaf(siblings[index], target);
-        }
-
-        private boolean moveToLeaf(RowTree node, RowCursor target) {
-            leaf = node.firstLeaf;
-            RowPrefetcher.prefetchChunk(leaf, leaf.length);
+            leaf = siblings[index].firstLeaf;
             target.reset(leaf);
             return true;
         }
@@ -157,7 +142,9 @@ record RowTree(byte[] firstLeaf, long startHigh, long startLow, RowTree @Nullabl
                 siblingIndex = findChild(children, rowKey, cell, isInclusive, target);
                 node = children[siblingIndex];
             }
-            return moveToLeaf(node, target);
+            leaf = node.firstLeaf;
+            target.reset(leaf);
+            return true;
         }
     }
 }

@@ -38,9 +38,6 @@ final class RowTreeEditor {
 
     private long grownBytes;
 
-    /** Never read. It keeps the compiler from removing the loads of {@link RowTree#prefetchChildren}. */
-    long prefetchSink;
-
     /** @param maxLeafBytes a longer leaf is split unless it has one row */
     RowTreeEditor(int maxLeafBytes, int minFragmentBytes) {
         boundaries = new RowFragments(minFragmentBytes);
@@ -158,7 +155,6 @@ final class RowTreeEditor {
             splitLeaf(mergeRows(node.firstLeaf(), 0, rows, start, end), replacements);
             return;
         }
-        prefetchSink += RowTree.prefetchChildren(children);
         RowTree[] newChildren = children;
         var nodes = new ArrayList<RowTree>(2);
         for (int offset = start; offset < end; ) {

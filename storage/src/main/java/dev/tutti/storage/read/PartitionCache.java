@@ -6,7 +6,6 @@ import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.Tokens;
 import dev.tutti.storage.CacheBudget;
 import dev.tutti.storage.rows.KeyHash;
-import dev.tutti.storage.rows.RowPrefetcher;
 import dev.tutti.storage.rows.RowSplice;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -57,7 +56,9 @@ public final class PartitionCache {
 
     private static final int HAND_RUN_MULTIPLIER = 0x9E3779B9;
 
-    /** The part of each entry that is prefetched for a whole batch, which must fit the processor's first-level cache. */
+    private static final int CACHE_LINE_BYTES = 64;
+
+    /** Beyond this, the processor's own prefetcher has recognized a sequential read. */
     private static final int MAX_PREFETCHED_BYTES = 1024;
 
     /** Per slot, a hash whose low bits are replaced by the use count. */
@@ -178,14 +179,13 @@ public final class PartitionCache {
         }
         for (int index = 0; index < keys.size(); index++) {
             byte[] entry = peekEntry(keys.get(index));
-            RowPrefetcher.prefetchRows(entry, 0, Math.min(entry.length, MAX_PREFETCHED_BYTES));
+            for (int offset = Math.min(entry.length, MAX_PREFETCHED_BYTES) - 1;
+                    offset >= 0;
+                    offset -= CACHE_LINE_BYTES) {
+                sum += entry[offset];
+            }
         }
         prefetchSink += sum;
-    }
-
-    /** Prefetches the rows of an entry, which is not wide, that {@link #prefetchRows} has left out. */
-    static void prefetchRemainingRows(byte[] entry) {
-        RowPrefetcher.prefetchRows(entry, MAX_PREFETCHED_BYTES, getRowsEnd(entry));
     }
 
     /** Returns the first entry with key's tag, without loading it; an empty array if there is none. */

@@ -106,7 +106,6 @@ public final class ReadService {
             return;
         }
         cacheHitCount++;
-        PartitionCache.prefetchRemainingRows(entry);
         int rowsStart = PartitionCache.getRowsStart(entry);
         ReadResult result = builder.build(command, entry, rowsStart, PartitionCache.getRowsEnd(entry) - rowsStart);
         if (builder.getHeaderRowCount() > limits.maxWholeHeaderRowCount()) {

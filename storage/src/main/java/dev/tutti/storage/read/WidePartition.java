@@ -3,7 +3,6 @@ package dev.tutti.storage.read;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.RowCursor;
 import dev.tutti.storage.rows.RowChunks;
-import dev.tutti.storage.rows.RowPrefetcher;
 import dev.tutti.storage.rows.RowSplice;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -162,7 +161,6 @@ final class WidePartition {
             private boolean moveTo(int newIndex, RowCursor target) {
                 index = newIndex;
                 Chunk chunk = chunks.get(index);
-                RowPrefetcher.prefetchChunk(chunk.rows, chunk.length);
                 target.reset(chunk.rows, 0, chunk.length);
                 return true;
             }

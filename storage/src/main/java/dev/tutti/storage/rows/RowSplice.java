@@ -24,7 +24,6 @@ public final class RowSplice {
      * @return the number of bytes by which the list grows; may be negative
      */
     public int prepare(byte[] list, int start, int end, byte[] update, int updateStart, int updateEnd) {
-        RowPrefetcher.prefetchRows(list, start, end);
         listEnd = end;
         oldRow.reset(list, start, end - start);
         newRow.reset(update, updateStart, updateEnd - updateStart);
