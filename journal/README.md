@@ -113,6 +113,7 @@
 - [Latency through a rack outage](measurements/outage-latency.md)
 - [A power loss while a rack is down](measurements/power-loss-with-a-rack-down.md)
 - [What limits saturation](measurements/saturation-limits.md)
+- [Profiles of varied seeds, conditional updates and counters](measurements/saturation-profiles.md)
 - [The simulator's CPU time per seed](measurements/simulator-cpu.md)
 - [Every statement kind beside Cassandra](measurements/statement-kinds.md)
 - [Seeds, scripts and CPU after the restructuring](measurements/sweep-after-restructuring.md)
