@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Passes some ranges of one table from one part of a snapshot to a {@link Destination}, up to the first partition boundary
- * at which that is full. It reads a batch off the loop and then writes it, in turns. Confined to its loop.
+ * at which that is full. It reads each batch off the loop while it writes the previous one. Confined to its loop.
  */
 final class PartImport {
     interface Destination {
@@ -41,8 +41,8 @@ final class PartImport {
     /** A wide partition, or a large row, is written as mutations of about this size. */
     private static final int MAX_MUTATION_BYTES = 64 << 10;
 
-    /** A batch is also in its messages to the replicas. */
-    private static final int BATCH_COPY_COUNT = 2;
+    /** One batch is being read, and the previous one is also in its messages to the replicas. */
+    private static final int BATCH_COPY_COUNT = 3;
 
     /** Ends a request that reads no block for this long, because repair shares the memory that it has reserved. */
     private static final int READ_TIMEOUT_SECONDS = 30;
@@ -55,6 +55,7 @@ final class PartImport {
     private final long nowSeconds;
     private final long startNanos;
     private final RowListWriter convertedRows = new RowListWriter();
+    private List<Mutation> unwrittenBatch = List.of();
     private boolean isInPartition;
     private boolean isFinished;
     private boolean isRowCounted;
@@ -110,12 +111,17 @@ final class PartImport {
     }
 
     private CompletableFuture<ImportProgress> importBatches(PartImportRequest request) {
-        return Futures.repeatWhile(
-                        loop,
-                        () -> readBatchWithTimeout()
-                                .thenCompose(destination::writeMutations)
-                                .thenApply(_ -> !isFinished))
+        return Futures.repeatWhile(loop, () -> writeAndReadBatch().thenApply(_ -> !isFinished))
+                .thenCompose(_ -> destination.writeMutations(unwrittenBatch))
                 .thenApply(_ -> new ImportProgress(rowCount, lastKey, request.rangeBits()));
+    }
+
+    /** Ends only after both the write and the read, even if one fails, because the caller then releases their files. */
+    private CompletableFuture<Void> writeAndReadBatch() {
+        CompletableFuture<?> write = unwrittenBatch.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : destination.writeMutations(unwrittenBatch);
+        return write.thenAcceptBoth(readBatchWithTimeout(), (_, batch) -> unwrittenBatch = batch);
     }
 
     private CompletableFuture<List<Mutation>> readBatchWithTimeout() {
