@@ -15,6 +15,12 @@ public interface Ingest {
      */
     void append(PartitionKey key, byte[] rows, int offset, int length) throws IOException;
 
+    /**
+     * With isBuffered, later appends wait for the disk less often and with more bytes. That is faster, but delays the disk's
+     * other users, so it is initially false. Durability is the same. Call it between appends.
+     */
+    void setBuffered(boolean isBuffered);
+
     /** Adds a file of another engine's {@link Export}, which must be verified before {@link #commit}. Call on the loop. */
     IncomingFile receiveFile(ShippedFile description);
 

@@ -127,6 +127,21 @@ class ScanTest {
     }
 
     @Test
+    void keepsBufferedIngestAfterPowerLoss() throws IOException {
+        Ingest ingest = fixture.engine.beginIngest(ALL_RANGES);
+        ingest.setBuffered(true);
+        for (int row = 0; row < 3000; row++) {
+            byte[] rows = createInsert(KEY, row, 2).rows();
+            ingest.append(KEY, rows, 0, rows.length);
+        }
+
+        fixture.await(ingest.commit());
+        fixture.restartAfterPowerLoss();
+
+        assertThat(fixture.readTimestamps(KEY)).hasSize(3000);
+    }
+
+    @Test
     void doesNotDiscardIngestCommittedAfterTheCall() {
         Ingest ingest = fixture.stage(List.of(createInsert(KEY, 1, 2)));
         var _ = fixture.startWrite(createInsert(KEY, 0, 1));

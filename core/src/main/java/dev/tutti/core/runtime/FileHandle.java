@@ -21,6 +21,11 @@ public interface FileHandle extends Closeable {
     /** @throws DiskFullException if space ran out, possibly after a partial write */
     void write(long position, byte[] source, int offset, int length) throws IOException;
 
+    /** Like {@link #write}, but need not wait for the device. A later {@link #sync} then delays its other users for longer. */
+    default void writeBuffered(long position, byte[] source, int offset, int length) throws IOException {
+        write(position, source, offset, length);
+    }
+
     /** Makes content and size durable. After a failure the unsynced writes are lost, whatever later calls return. */
     void sync() throws IOException;
 

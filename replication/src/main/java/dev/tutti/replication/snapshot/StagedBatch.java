@@ -49,6 +49,7 @@ final class StagedBatch implements PartImport.Destination {
         if (shard.storageHealth().isDiskFull()) {
             throw new SnapshotException("the disk is full");
         }
+        ingest.setBuffered(!shard.scheduler().hasLiveTraffic());
         return shard.scheduler().runBlocking(JobKind.MOVE, () -> appendMutations(mutations));
     }
 

@@ -139,6 +139,15 @@ final class DiskFileHandle implements DirectReadable {
 
     @Override
     public void write(long position, byte[] source, int offset, int length) throws IOException {
+        writePieces(position, source, offset, length, true);
+    }
+
+    @Override
+    public void writeBuffered(long position, byte[] source, int offset, int length) throws IOException {
+        writePieces(position, source, offset, length, false);
+    }
+
+    private void writePieces(long position, byte[] source, int offset, int length, boolean writesBack) throws IOException {
         if (isDirect && tryWriteDirectly(position, source, offset, length)) {
             return;
         }
@@ -148,7 +157,7 @@ final class DiskFileHandle implements DirectReadable {
                 int pieceLength = channel.write(
                         wrap(source, offset + writtenBytes, Math.min(length - writtenBytes, WRITE_BACK_BYTES)),
                         piecePosition);
-                if (pieceLength == WRITE_BACK_BYTES) {
+                if (writesBack && pieceLength == WRITE_BACK_BYTES) {
                     useDescriptor(number -> Linux.writeBack(number, piecePosition, pieceLength));
                 }
                 writtenBytes += pieceLength;

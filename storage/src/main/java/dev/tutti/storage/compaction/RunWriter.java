@@ -23,6 +23,7 @@ public final class RunWriter implements RowSink {
     private SortedFileWriter writer;
     private FileCutter cutter;
     private @Nullable PartitionKey lastKey;
+    private boolean isBuffered;
 
     /** Does no I/O. With a fileBytes of {@link #UNBOUNDED}, it writes one file. */
     public RunWriter(FileStore store, int rangeCount, long fileBytes, FileOptions options) {
@@ -36,6 +37,12 @@ public final class RunWriter implements RowSink {
 
     private FileCutter createCutter() {
         return new FileCutter(rangeCount, fileBytes, fileBytes, _ -> false);
+    }
+
+    /** See {@link dev.tutti.storage.Ingest#setBuffered}. */
+    public void setBuffered(boolean isBuffered) {
+        this.isBuffered = isBuffered;
+        writer.setBuffered(isBuffered);
     }
 
     @Override
@@ -55,6 +62,7 @@ public final class RunWriter implements RowSink {
             files.add(file);
         }
         writer = store.createWriter(options);
+        writer.setBuffered(isBuffered);
     }
 
     /** Returns the durable files, which are not in the manifest yet. */

@@ -137,6 +137,11 @@ final class IngestService {
             isIncomplete = false;
         }
 
+        @Override
+        public void setBuffered(boolean isBuffered) {
+            writer.setBuffered(isBuffered);
+        }
+
         private boolean isLaterFragment(byte[] previousKey, byte[] previousFirstCell) {
             return previousFirstCell.length > 0 && row.comparePosition(previousKey, previousFirstCell) > 0;
         }

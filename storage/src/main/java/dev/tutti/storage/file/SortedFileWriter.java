@@ -67,6 +67,11 @@ public final class SortedFileWriter {
         summary = new FileSummaryBuilder(store.getSettings().rangeCount());
     }
 
+    /** See {@link dev.tutti.storage.Ingest#setBuffered}. */
+    public void setBuffered(boolean isBuffered) {
+        output.setBuffered(isBuffered);
+    }
+
     /** Appends the current row, which must be above all earlier ones. */
     public void addRow(PartitionKey key, RowCursor row) throws IOException {
         // A large row gets a block of its own, so that reads of its neighbours do not load it.
@@ -131,7 +136,7 @@ public final class SortedFileWriter {
         block.clear();
         writtenRow = new WrittenRow(row.copyKey(), findLastColumn(row), offset, (int) (getOffset() - offset));
         if (unwritten.length() >= SYNC_INTERVAL_BYTES) {
-            writeAndSync();
+            flushUnwritten();
         }
     }
 
@@ -194,7 +199,7 @@ public final class SortedFileWriter {
             segment = new SegmentBuilder(store.getSettings().blockBytes(), isCompact);
         }
         if (unwritten.length() >= SYNC_INTERVAL_BYTES && !isLast) {
-            writeAndSync();
+            flushUnwritten();
         }
     }
 
@@ -223,15 +228,15 @@ public final class SortedFileWriter {
                 .writeInt(contentLength);
         root.streamContent(output.openHandle(), (source, offset, length) -> {
             if (unwritten.writeBytes(source, offset, length).length() >= SYNC_INTERVAL_BYTES) {
-                writeAndSync();
+                flushUnwritten();
             }
         });
         return Math.addExact(BlockCodec.HEADER_BYTES, contentLength);
     }
 
-    private void writeAndSync() throws IOException {
+    private void flushUnwritten() throws IOException {
         writeUnwritten();
-        output.sync();
+        output.limitUnsyncedBytes();
     }
 
     private void writeUnwritten() throws IOException {
@@ -256,7 +261,8 @@ public final class SortedFileWriter {
                         rootLength,
                         summaryLength)
                 .write(getOffset(), unwritten);
-        writeAndSync();
+        writeUnwritten();
+        output.sync();
         try {
             return output.finish();
         } catch (MalformedDataException e) {
