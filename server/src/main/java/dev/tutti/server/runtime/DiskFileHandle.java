@@ -147,7 +147,8 @@ final class DiskFileHandle implements DirectReadable {
         writePieces(position, source, offset, length, false);
     }
 
-    private void writePieces(long position, byte[] source, int offset, int length, boolean writesBack) throws IOException {
+    private void writePieces(long position, byte[] source, int offset, int length, boolean writesBack)
+            throws IOException {
         if (isDirect && tryWriteDirectly(position, source, offset, length)) {
             return;
         }
