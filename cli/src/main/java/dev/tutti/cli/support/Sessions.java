@@ -37,7 +37,7 @@ public final class Sessions {
         }
         // A certificate always names the IP address, so TLS checks that, and neither the given name nor a reverse
         // lookup.
-        var builder = CqlSession.builder()
+        var builder = new OrderedShutdownSessionBuilder()
                 .addContactPoint(
                         Sockets.createAddress(contactPoint.getAddress().getHostAddress(), contactPoint.getPort()))
                 .addContactEndPoints(knownNodes)
@@ -53,8 +53,9 @@ public final class Sessions {
                         .withBoolean(DefaultDriverOption.CONNECTION_WARN_INIT_ERROR, false)
                         // The kernel would otherwise retransmit abandoned writes after the connection is closed.
                         .withInt(DefaultDriverOption.SOCKET_LINGER_INTERVAL, 0)
-                        .withInt(DefaultDriverOption.NETTY_IO_SHUTDOWN_QUIET_PERIOD, 0)
                         .withInt(DefaultDriverOption.NETTY_ADMIN_SHUTDOWN_QUIET_PERIOD, 0)
+                        // A second admin thread could stop while the first still sends it events.
+                        .withInt(DefaultDriverOption.NETTY_ADMIN_SIZE, 1)
                         .startProfile(SPECULATIVE_PROFILE)
                         .withString(
                                 DefaultDriverOption.SPECULATIVE_EXECUTION_POLICY_CLASS,
