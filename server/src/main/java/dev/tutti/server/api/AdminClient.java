@@ -161,7 +161,7 @@ public final class AdminClient implements AutoCloseable {
         } catch (IOException e) {
             throw new AdminException(
                     "no answer from the admin port at " + options + " (" + e
-                            + "); check that the node runs, and whether it uses TLS",
+                            + "); check that the node runs, and whether it uses TLS, which needs --credentials",
                     e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

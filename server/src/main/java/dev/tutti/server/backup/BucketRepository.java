@@ -49,8 +49,7 @@ public record BucketRepository(BucketLocation location, ObjectStore store) {
     BucketIndex openIndex(Subject subject) throws IOException {
         Optional<ObjectContent> stored = store.findContent(BucketKeys.INDEX);
         // A new index would reuse the numbers of existing snapshots, and its sweeps would delete them.
-        if (stored.isEmpty()
-                && listKeys(BucketKeys.MANIFESTS, 0, BucketKeys.MAX_NUMBER - 1).isEmpty()) {
+        if (stored.isEmpty() && !hasManifests()) {
             var _ = store.writeIfUnchanged(
                     BucketKeys.INDEX, encode(new BucketIndex(subject, 0, 0, null, List.of())), null);
         }
@@ -164,7 +163,17 @@ public record BucketRepository(BucketLocation location, ObjectStore store) {
     }
 
     private ObjectContent readIndexObject() throws IOException {
-        return store.findContent(BucketKeys.INDEX).orElseThrow(() -> createIndexError("missing"));
+        Optional<ObjectContent> stored = store.findContent(BucketKeys.INDEX);
+        if (stored.isEmpty() && !hasManifests()) {
+            throw new SnapshotException(
+                    location + " has no snapshots; check the prefix, or wait for the first snapshot");
+        }
+        return stored.orElseThrow(() -> createIndexError("missing"));
+    }
+
+    /** Fails if the bucket does not exist, which a read reports as a missing object. */
+    private boolean hasManifests() throws IOException {
+        return !listKeys(BucketKeys.MANIFESTS, 0, BucketKeys.MAX_NUMBER - 1).isEmpty();
     }
 
     private BucketIndex decodeIndex(ObjectContent stored) throws IOException {

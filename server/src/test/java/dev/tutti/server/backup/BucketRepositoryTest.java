@@ -215,6 +215,16 @@ class BucketRepositoryTest {
     }
 
     @Test
+    void tellsAnEmptyPrefixFromALostIndex() throws IOException {
+        takeSnapshot(Map.of(), KEEP_ONE);
+        store.delete(List.of(BucketKeys.INDEX));
+        assertThatThrownBy(repository::readIndex).hasMessageContaining("index is missing");
+
+        store.delete(List.copyOf(store.getKeys()));
+        assertThatThrownBy(repository::readIndex).hasMessageContaining("has no snapshots");
+    }
+
+    @Test
     void refusesTheManifestOfAnotherSnapshot() throws IOException {
         takeSnapshot(Map.of(), KEEP_ONE);
         store.write(
