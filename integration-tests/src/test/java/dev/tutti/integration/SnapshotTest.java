@@ -164,6 +164,37 @@ class SnapshotTest {
         }
     }
 
+    @Test
+    void restoresDroppedTableBesideTheLiveTablesOfItsKeyspace() throws Exception {
+        String location = "--directory=" + directory;
+        String query = "SELECT id, value, writetime(value) FROM test.dropped";
+        try (var cluster = TestCluster.start("restore-table", 1)) {
+            cluster.runCql("""
+                    CREATE KEYSPACE test WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1};
+                    CREATE TYPE test.artist (name text);
+                    CREATE TABLE test.dropped (id int PRIMARY KEY, value frozen<artist>);
+                    CREATE TABLE test.live (id int PRIMARY KEY);
+                    INSERT INTO test.dropped (id, value) VALUES (1, {name: 'Evans'});
+                    INSERT INTO test.live (id) VALUES (1)""").assertSuccess();
+            CommandResult expected = cluster.runCql(query);
+            expected.assertSuccess("Evans");
+            cluster.runCommand(1, "snapshot", location).assertSuccess();
+            cluster.runCql("DROP TABLE test.dropped; DELETE FROM test.live WHERE id = 1")
+                    .assertSuccess();
+
+            cluster.runCommand(1, "restore", location).assertFailure("--table");
+            cluster.runCommand(1, "restore", location, "--table=test.live").assertFailure("already exists");
+            cluster.runCommand(1, "restore", location, "--table=dropped").assertFailure("must be among");
+            cluster.runCommand(1, "restore", location, "--table=test.dropped").assertSuccess("1 row of 1 table");
+
+            assertThat(cluster.runCql(query)).isEqualTo(expected);
+            cluster.runCql("SELECT * FROM test.live").assertSuccess("(0 rows)");
+            cluster.runCommand(1, "restore", location, "--table=test.live", "--rename=test=earlier")
+                    .assertSuccess("1 row of 1 table");
+            cluster.runCql("SELECT * FROM earlier.live").assertSuccess("(1 row)");
+        }
+    }
+
     /** The open of a named pipe without a writer blocks, as any access to a hung mount does. */
     @Test
     void nodeServesWhileRestoreIsBlockedOnTheSnapshotsFiles() throws Exception {

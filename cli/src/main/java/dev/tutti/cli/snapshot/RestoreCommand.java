@@ -55,6 +55,13 @@ public final class RestoreCommand extends TransferCommand {
             description = "Restore a keyspace under another name. Repeatable.")
     Map<String, String> newNames = new HashMap<>();
 
+    @Option(
+            names = "--table",
+            split = ",",
+            paramLabel = "KEYSPACE.TABLE",
+            description = "Only these tables, named as in the snapshot. Their keyspaces may exist.")
+    List<String> tableNames = List.of();
+
     @Option(names = "--roles", description = "Also create the snapshot's roles that do not exist, with their rights.")
     boolean restoresRoles;
 
@@ -99,7 +106,7 @@ public final class RestoreCommand extends TransferCommand {
             Snapshot snapshot = bucket == null
                     ? readSnapshot(file, minTaskCount)
                     : readSnapshot(bucket, status, minTaskCount, output);
-            Catalog selected = selectKeyspaces(snapshot.catalog());
+            Catalog selected = selectTables(selectKeyspaces(snapshot.catalog()));
             var restore = new RestoreRequest(snapshot.id(), adaptCatalog(selected));
             RestoreProgress progress =
                     nodes.call(coordinators.getFirst(), AdminEndpoint.BEGIN_RESTORE, restore, RestoreRun.CALL_TIMEOUT);
@@ -203,6 +210,24 @@ public final class RestoreCommand extends TransferCommand {
                 });
     }
 
+    private Catalog selectTables(Catalog catalog) {
+        if (tableNames.isEmpty()) {
+            return catalog;
+        }
+        List<String> knownNames =
+                catalog.tables().stream().map(Table::getQualifiedName).toList();
+        if (!knownNames.containsAll(tableNames)) {
+            throw new CommandException("--table=" + tableNames + " must be among " + knownNames);
+        }
+        List<Table> tables = catalog.tables().stream()
+                .filter(table -> tableNames.contains(table.getQualifiedName()))
+                .toList();
+        List<Keyspace> keyspaces = catalog.keyspaces().stream()
+                .filter(keyspace -> tables.stream().map(Table::keyspace).anyMatch(keyspace.name()::equals))
+                .toList();
+        return new Catalog(tables, keyspaces, catalog.roles());
+    }
+
     private Catalog adaptCatalog(Catalog catalog) {
         List<String> names = catalog.keyspaces().stream().map(Keyspace::name).toList();
         List<String> targetNames =
@@ -213,8 +238,9 @@ public final class RestoreCommand extends TransferCommand {
             throw new CommandException("--rename=" + newNames + " must map keyspaces among " + names
                     + " to distinct names of up to 48 letters, digits and underscores");
         }
-        if (restoresRoles && !(newNames.isEmpty() && keyspaceNames.isEmpty())) {
-            throw new CommandException("--roles excludes --rename and --keyspace, because rights name their keyspaces");
+        if (restoresRoles && !(newNames.isEmpty() && keyspaceNames.isEmpty() && tableNames.isEmpty())) {
+            throw new CommandException(
+                    "--roles excludes --rename and --keyspace, and also --table, because rights name their keyspaces");
         }
         return new Catalog(
                 catalog.tables().stream()

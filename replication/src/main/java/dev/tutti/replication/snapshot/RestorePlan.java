@@ -216,7 +216,8 @@ final class RestorePlan {
                         + (requireTable(table).getRestoreState().isIncomplete()
                                 ? " has an incomplete restore of another snapshot, keyspace or release."
                                 : " already exists, and restoring into it could undo its deletes.")
-                        + " Restore under another keyspace name with --rename, or drop the table first"));
+                        + " Restore under another keyspace name with --rename, choose other tables with --table,"
+                        + " or drop the table first"));
         if (wasTruncated(requireTable(table), metadata)) {
             throw new SnapshotException("table " + table.getQualifiedName()
                     + " was truncated during its restore, and continuing would bring back some of its rows."
