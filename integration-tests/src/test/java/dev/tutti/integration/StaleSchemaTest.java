@@ -102,6 +102,25 @@ class StaleSchemaTest {
     }
 
     @Test
+    void shellNamesTheAcceptorsWhenTheirMajorityIsDown() throws Exception {
+        try (TestCluster cluster = TestCluster.start("no-acceptor-majority", 3)) {
+            cluster.runCql("CREATE KEYSPACE k WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3}")
+                    .assertSuccess();
+            cluster.killNodes(2, 3);
+            TestCluster.awaitCondition("node 1 has noticed both failures")
+                    .untilAsserted(
+                            () -> assertThat(cluster.runCommand(1, "status").output())
+                                    .contains("no majority of the metadata acceptors"));
+
+            CommandResult creation = cluster.runCql("CREATE TABLE k.t (key int PRIMARY KEY)");
+
+            creation.assertFailure("(2 required but only 1 alive)");
+            creation.assertFailure("A majority of the metadata acceptors");
+            assertThat(creation.output()).doesNotContain("remove-node");
+        }
+    }
+
+    @Test
     void statementsAreOrderedByTheDriversTimestamps() throws Exception {
         try (TestCluster cluster = TestCluster.start("statement-order", 3);
                 CqlSession session = cluster.connectWithDefaults()) {

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -39,12 +40,16 @@ final class ShellExecutor {
             .toList();
     private static final Pattern DESCRIPTION = Pattern.compile("(?i)DESC(RIBE)?\\b");
     private static final Pattern SELECTION = Pattern.compile("(?i)SELECT\\b");
-    private static final Pattern CHANGE = Pattern.compile("(?i)(ALTER|CREATE|DROP|REVOKE|TRUNCATE)\\b");
+    private static final Pattern CHANGE = Pattern.compile("(?i)(ALTER|CREATE|DROP|GRANT|REVOKE|TRUNCATE)\\b");
 
     /** The driver discards the node's message for these errors. */
     private static final String UNRESPONSIVE_NODE_ADVICE =
-            ". The change may need a node that does not answer; see tutti status."
-                    + " Repeat it once the node is back, or see tutti remove-node and cql.allow_changes_with_silent_nodes";
+            ". The change may need a node that does not answer; see tutti status.";
+
+    private static final String ALL_NODES_ADVICE = UNRESPONSIVE_NODE_ADVICE
+            + " Repeat it once the node is back, or see tutti remove-node and cql.allow_changes_with_silent_nodes";
+    private static final String MAJORITY_ADVICE = UNRESPONSIVE_NODE_ADVICE
+            + " A majority of the metadata acceptors must vote on it, so repeat it once they are back";
 
     private static final String HELP =
             """
@@ -100,20 +105,29 @@ final class ShellExecutor {
             CommandLines.checkOutput(output);
         } catch (DriverException | IOException e) {
             throw new CommandException(
-                    Errors.describeError(e) + (needsUnresponsiveNode(statement, e) ? UNRESPONSIVE_NODE_ADVICE : ""), e);
+                    Errors.describeError(e)
+                            + (CHANGE.matcher(statement).lookingAt()
+                                    ? findAdvice(e).orElse("")
+                                    : ""),
+                    e);
         } finally {
             output.flush();
         }
     }
 
-    private static boolean needsUnresponsiveNode(String statement, Throwable failure) {
-        if (failure instanceof AllNodesFailedException failures) {
-            return failures.getAllErrors().values().stream()
-                    .flatMap(List::stream)
-                    .anyMatch(cause -> needsUnresponsiveNode(statement, cause));
-        }
-        return CHANGE.matcher(statement).lookingAt()
-                && (failure instanceof UnavailableException || failure instanceof WriteTimeoutException);
+    /** A change that needs every node reports the member count as required, and any other a majority of the acceptors. */
+    private Optional<String> findAdvice(Throwable failure) {
+        return switch (failure) {
+            case AllNodesFailedException failures ->
+                failures.getAllErrors().values().stream()
+                        .flatMap(List::stream)
+                        .flatMap(cause -> findAdvice(cause).stream())
+                        .findFirst();
+            case UnavailableException refusal
+            when refusal.getRequired() < shell.countMembers() -> Optional.of(MAJORITY_ADVICE);
+            case UnavailableException _, WriteTimeoutException _ -> Optional.of(ALL_NODES_ADVICE);
+            default -> Optional.empty();
+        };
     }
 
     private static ConsistencyLevel parseConsistency(String name) {

@@ -108,6 +108,13 @@ final class ShellSession implements AutoCloseable {
         }
     }
 
+    /** Returns the number of nodes that the driver knows, without alias rows. */
+    long countMembers() {
+        return session.getMetadata().getNodes().keySet().stream()
+                .filter(this::isKnownHostId)
+                .count();
+    }
+
     /** The ids of alias rows, whose upper half is zero, are the same in every cluster. */
     private boolean isKnownHostId(UUID hostId) {
         return hostId.getMostSignificantBits() != 0

@@ -20,6 +20,7 @@ import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.PendingChange;
+import dev.tutti.cluster.metadata.QuorumPolicy;
 import dev.tutti.cluster.paxos.Proposer;
 import dev.tutti.cluster.schema.SchemaChangeOutcome.Applied;
 import dev.tutti.cluster.schema.SchemaChangeOutcome.Rejected;
@@ -266,7 +267,7 @@ public final class SchemaChangeCoordinator implements SchemaChangeService {
                     reason == statement.ignoredReason() ? new Unchanged(warnings) : new Rejected(reason, message);
             return switch (reason) {
                 case OUTCOME_UNKNOWN -> completedFuture(new Unknown(message));
-                case UNAVAILABLE -> refuseChange(new Unavailable(1, 0, message), message);
+                case UNAVAILABLE -> refuseChange(describeMissingVotes(latest, message), message);
                 case UNSAFE -> refuseChange(new Rejected(reason, message), message);
                 // Such a rejection tells the client that an earlier drop is complete.
                 case NOT_FOUND, INVALID -> waitUntilInForce(latest, false, createOutcome);
@@ -276,6 +277,15 @@ public final class SchemaChangeCoordinator implements SchemaChangeService {
                             .waitForMembers(latest.getEpoch())
                             .thenCompose(_ -> waitUntilInForce(latest, false, createOutcome));
             };
+        }
+
+        /** The Java driver reports only the counts. An acceptor that is alive may be unable to vote. */
+        private Unavailable describeMissingVotes(ClusterMetadata latest, String message) {
+            int majorityCount =
+                    QuorumPolicy.getMajorityCount(latest.getAcceptorIds().size());
+            long liveCount =
+                    latest.getAcceptorIds().stream().filter(context::isAlive).count();
+            return new Unavailable(majorityCount, (int) Math.min(liveCount, majorityCount - 1), message);
         }
 
         /**
