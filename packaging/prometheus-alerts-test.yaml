@@ -153,6 +153,7 @@ tests:
     interval: 1m
     input_series:
       - {series: 'tutti_backdated_writes_total{job="tutti",instance="backdated"}', values: '0x2 1x70'}
+      - {series: 'tutti_storage_damage_total{job="tutti",instance="damaged"}', values: '0x2 1x70'}
       - {series: 'tutti_audit_repaired_rows_total{job="tutti",instance="damaged"}', values: '0x2 1x70'}
       - {series: 'tutti_read_sample_mismatches_total{job="tutti",instance="coordinator"}', values: '0x2 1x70'}
     promql_expr_test:
@@ -163,6 +164,7 @@ tests:
         eval_time: 3m
         exp_samples:
           - {labels: '{alertname="TuttiBackdatedWrites",instance="backdated"}', value: 1}
+          - {labels: '{alertname="TuttiDiskDamaged",instance="damaged"}', value: 1}
           - {labels: '{alertname="TuttiAuditFoundLoss",instance="damaged"}', value: 1}
           - {labels: '{alertname="TuttiReplicasDiffer",instance="coordinator"}', value: 1}
       - expr: *firing

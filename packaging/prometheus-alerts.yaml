@@ -98,6 +98,12 @@ groups:
         annotations:
           summary: 'The disk has too little room for compaction, or fills within a day.'
           runbook: docs/operate/runbook/full-disk.md
+      - alert: TuttiDiskDamaged
+        expr: 'increase(tutti_storage_damage_total[1h]) > 0'
+        labels: {severity: warning}
+        annotations:
+          summary: 'The node found damaged data, which it rebuilds by itself. Check its disk.'
+          runbook: docs/operate/runbook/damaged-disk.md
       - alert: TuttiDiskHung
         expr: 'tutti_disk_sync_pending_seconds > 3'
         labels: {severity: critical}

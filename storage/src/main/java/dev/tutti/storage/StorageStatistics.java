@@ -11,6 +11,7 @@ import java.util.List;
  * @param indexBytes the heap held by indexes and filters
  * @param compactionDebtBytes the size of the files that are being merged or are due to be
  * @param tombstoneCount rows in files that hold a tombstone or, by estimate, an expired cell
+ * @param damageCount damaged blocks that were found, plus one if the engine was opened with damage
  * @param writtenBytes the logged size of accepted writes
  * @param diskReadCount reads that left the loop because they needed the disk or were long
  * @param readBlockCount data blocks read by reads
@@ -29,6 +30,7 @@ public record StorageStatistics(
         long compactionDebtBytes,
         long tombstoneCount,
         boolean isDiskFull,
+        long damageCount,
         long writeCount,
         long refusedWriteCount,
         long syncCount,

@@ -57,6 +57,7 @@ class DamageTest {
 
     private void assertReportedUntilAcknowledged() {
         assertThat(fixture.engine.getDamage().getRanges()).isEqualTo(ALL_RANGES);
+        assertThat(fixture.engine.getStatistics().damageCount()).isOne();
         fixture.await(fixture.engine.compact());
         fixture.restartAfterPowerLoss();
         assertThatThrownBy(() -> fixture.readTimestamps(createKey(0))).hasCauseInstanceOf(StorageException.class);
@@ -69,6 +70,7 @@ class DamageTest {
         fixture.restartAfterPowerLoss();
 
         assertThat(fixture.engine.getDamage()).isNull();
+        assertThat(fixture.engine.getStatistics().damageCount()).isZero();
         assertThat(fixture.readTimestamps(createKey(1000))).containsExactly(7L);
     }
 
@@ -286,6 +288,7 @@ class DamageTest {
         // A sector of 512 bytes overlaps up to four blocks of these settings, with about 11 rows each.
         int intactCount = fixture.scanAll().size();
         assertThat(intactCount).isBetween(MUTATIONS.size() - 44, MUTATIONS.size() - 1);
+        assertThat(fixture.engine.getStatistics().damageCount()).isPositive();
 
         fixture.await(fixture.engine.recoverDamagedBlocks());
         assertThat(fixture.scanAll()).hasSize(intactCount);

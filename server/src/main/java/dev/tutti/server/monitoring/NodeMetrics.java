@@ -360,6 +360,7 @@ final class NodeMetrics {
         addGauge("index_bytes", "Heap held by indexes and filters", sumStorage(StorageStatistics::indexBytes));
         addGauge("compaction_debt_bytes", "Files due to be merged", sumStorage(StorageStatistics::compactionDebtBytes));
         addGauge("tombstones", "Rows in files that wait to be purged", sumStorage(StorageStatistics::tombstoneCount));
+        addCounter("storage_damage", "Times that damage was found", sumStorage(StorageStatistics::damageCount));
         addCounter("storage_writes", "Replica writes", sumStorage(StorageStatistics::writeCount));
         addCounter("storage_refused_writes", "Writes refused", sumStorage(StorageStatistics::refusedWriteCount));
         addCounter("storage_syncs", "Log syncs", sumStorage(StorageStatistics::syncCount));

@@ -37,6 +37,7 @@ public final class DamageTracker {
     private @Nullable DamageReport report;
     private BitSet ranges;
     private long lastSequence;
+    private long reportCount;
     private int runningRecoveryCount;
 
     public DamageTracker(FileCatalog catalog, int rangeCount, @Nullable DamageReport report) {
@@ -45,6 +46,7 @@ public final class DamageTracker {
         this.report = report;
         ranges = report == null ? new BitSet() : report.getRanges();
         lastSequence = report == null ? 0 : report.sequence();
+        reportCount = report == null ? 0 : 1;
     }
 
     /** Returns a report that covers previous, if any, and new damage of all tables. */
@@ -85,6 +87,11 @@ public final class DamageTracker {
         return report;
     }
 
+    /** Counts the report with which the engine was opened, and each damaged block since. */
+    public long getReportCount() {
+        return reportCount;
+    }
+
     /** Returns why the token may not be read, or null. */
     public @Nullable StorageException checkToken(long token) {
         return report != null && ranges.get(Tokens.getRange(token, rangeCount)) ? describeFailure(report) : null;
@@ -114,6 +121,7 @@ public final class DamageTracker {
                 false,
                 String.valueOf(damage.getMessage()));
         report = newReport;
+        reportCount++;
         ranges = newReport.getRanges();
         var _ = catalog.edit(
                 List.of(), manifest -> manifest.addDamagedBlock(fileId, block).withDamage(newReport), () -> {});

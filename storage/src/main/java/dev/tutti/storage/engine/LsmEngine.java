@@ -487,6 +487,7 @@ public final class LsmEngine implements StorageEngine {
                         .mapToLong(table -> table.estimateDeadRowCount(wallMicros))
                         .sum(),
                 isDiskFull(),
+                damage.getReportCount(),
                 writeCount,
                 refusedWriteCount,
                 log.getSyncCount(),
