@@ -136,6 +136,7 @@
 - [Test of lightweight transactions and forwarding](reviews/lightweight-transactions-test.md)
 - [Test of full disks, large frames, range tombstones and rolling restarts](reviews/limits-test.md)
 - [A test of logged batches and tracing](reviews/logged-batches-test.md)
+- [Operating a cluster from the manual alone](reviews/newcomer-test.md)
 - [Object mappers against Tutti and Cassandra](reviews/object-mappers.md)
 - [Testing the order of statements](reviews/ordering-test.md)
 - [Test of the admission gate, lossy links and the TLS accept loop](reviews/overload-test.md)
