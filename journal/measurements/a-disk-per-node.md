@@ -67,12 +67,12 @@ No run had a wrong answer. These runs check each row from its first use, and do 
 | Cassandra; B | Zipf | 15.1, 14.4, 16.0 | 537, 567, 493 | 1.78, 1.77, 1.75 | 7, 7, 12 |
 | 052ba24f; A | Zipf | 14.1 | 433 | 3.10 | 23 |
 
-- Steal raises the CPU figure too. With two nodes, it went from 69 to 100 µs as the steal rose. Nine requests failed in those three runs, and none in the other counted ones.
+- Steal raises the CPU figure too. With two nodes, it went from 69 to 100 µs as the steal rose. Nine requests got `Overloaded` in those three runs, and none failed in the other counted ones.
 - The generators lost up to 60% of their time to the hypervisor, so they may have held Tutti's rate down. Its servers were idle for 5 to 25% of the time when all were up.
 - A client's read took 5 KB from the disks with Tutti, 19 KB with Cassandra and about 60 KB with 052ba24f.
 - The indexes of 052ba24f probably did not fit in its heap: it kept 129 MB of them, and 301 MB with the larger heap. Against its 2.1 disk reads on fresh data of eight times memory, Tutti's figure would be 64%.
 - Tutti's first run after each load served 45,000 and 69,000 operations/s. The first had 61% of steal on one server, and both were still compiling.
-- One pair of runs was discarded, because its generators had drifted into different systems.
+- One run of Tutti and one of Cassandra were discarded and repeated, because the two generators had drifted apart.
 
 ## A trap in loading Cassandra
 
