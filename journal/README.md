@@ -132,6 +132,7 @@
 - [Testing founding, the sole acceptor and the overrides](reviews/founding-test.md)
 - [The independent fault check](reviews/independent-check.md)
 - [What the tests on real processes found](reviews/integration-tests.md)
+- [Test of seven late fixes, and a review of their test edits](reviews/late-fixes-test.md)
 - [A test of learners](reviews/learners.md)
 - [Test of lightweight transactions and forwarding](reviews/lightweight-transactions-test.md)
 - [Test of full disks, large frames, range tombstones and rolling restarts](reviews/limits-test.md)
