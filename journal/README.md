@@ -271,7 +271,7 @@
 - [A restart left a node unused by Node.js for good](bugs/drivers/nodejs-empty-pool.md)
 - [Node.js was told of a type change after mere evictions](bugs/drivers/nodejs-false-type-change.md)
 - [An old Node.js id makes an unrelated PREPARE fail](bugs/drivers/nodejs-old-id-false-type-change.md)
-- [The Node.js driver cannot prepare a statement while its control node drains](bugs/drivers/nodejs-prepare-during-drain.md)
+- [The Node.js driver could not prepare a statement while its control node drained](bugs/drivers/nodejs-prepare-during-drain.md)
 - [Node.js stored values encoded by another type](bugs/drivers/nodejs-wrong-variable-types.md)
 - [Python abandoned a node that had refused a login](bugs/drivers/python-abandons-node.md)
 - [Open sessions kept a node's old rack](bugs/drivers/set-rack-without-event.md)

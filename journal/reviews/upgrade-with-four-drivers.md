@@ -30,7 +30,7 @@ Old nodes refused each feature as unsupported, and new nodes named the unfinishe
 
 ## Findings
 
-- [The Node.js driver cannot prepare a statement while its control node drains](../bugs/drivers/nodejs-prepare-during-drain.md). This is open.
+- [The Node.js driver cannot prepare a statement while its control node drains](../bugs/drivers/nodejs-prepare-during-drain.md). It has since been fixed.
 - The Python failures are connections that a draining node of 052ba24f closed. The changelog now says so.
 - The command of `tutti rolling-restart` inherited `TUTTI_CLASSPATH`. A local command that ran the old release's launcher therefore started the new release.
   An attempt to go back thus completed the upgrade, which cannot be undone. Commands that use ssh or systemd were not affected. The variable is now removed, and `RollingRestartCommandTest` checks that.

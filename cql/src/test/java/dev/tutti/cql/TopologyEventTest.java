@@ -282,8 +282,7 @@ class TopologyEventTest {
 
     @Test
     void sendsDownForAnIgnoredNodeThatExitedWhileTheNodeJsControlConnectionMoved() {
-        TestClient control = node.open();
-        control.call(new Startup(Map.of("CQL_VERSION", "3.0.0", "DRIVER_NAME", "Apache Cassandra Node.js Driver")));
+        TestClient control = openNodeJsConnection();
         String select = "SELECT data_center FROM system.peers WHERE peer = '10.0.0.2'";
         announceStatus(NodeStatus.DRAINING, 2);
         announceStatus(NodeStatus.DOWN, 2);
@@ -479,6 +478,56 @@ class TopologyEventTest {
         assertThat(readPeers(control)).startsWith("DOWN /10.0.0.2:9042", "ROWS dc1");
     }
 
+    @Test
+    void showsDrainingNodeInFirstReadOfMovedNodeJsControlConnection() {
+        TestClient pooled = openNodeJsConnection();
+        announceStatus(NodeStatus.DRAINING, 2);
+        node.simulation.runFor(Duration.ofSeconds(2));
+
+        // The driver has closed its pool for node 2, and reads the peers before it registers for events.
+        assertThat(readPeers(pooled)).as("peer row before REGISTER").containsExactly("ROWS dc1-draining");
+    }
+
+    @Test
+    void restoresPeerThatServedAgainBetweenFirstReadAndRegistrationOfNodeJsDriver() {
+        TestClient pooled = openNodeJsConnection();
+        announceStatus(NodeStatus.DRAINING, 2);
+        assertThat(readPeers(pooled)).containsExactly("ROWS dc1-draining");
+        announceStatus(NodeStatus.SERVING, 2);
+
+        pooled.call(new Register(List.of("TOPOLOGY_CHANGE", "STATUS_CHANGE")));
+
+        assertThat(receiveEvents(pooled)).contains("MOVED_NODE /10.0.0.2:9042").doesNotContain("UP /10.0.0.2:9042");
+        assertThat(readPeers(pooled)).containsSubsequence("ROWS dc1-draining", "DOWN /10.0.0.2:9042");
+        assertThat(readPeers(pooled)).contains("ROWS dc1");
+        assertThat(readPeers(pooled)).containsExactly("UP /10.0.0.2:9042", "ROWS dc1");
+    }
+
+    @Test
+    void forgetsPeerReadOfNodeJsApplicationOnceThePeerServes() {
+        TestClient pooled = openNodeJsConnection();
+        announceStatus(NodeStatus.DRAINING, 2);
+        readPeers(pooled);
+        announceStatus(NodeStatus.SERVING, 2);
+
+        assertThat(readPeers(pooled)).containsExactly("ROWS dc1");
+        pooled.call(new Register(List.of("TOPOLOGY_CHANGE", "STATUS_CHANGE")));
+        assertThat(readPeers(pooled)).contains("ROWS dc1").doesNotContain("MOVED_NODE /10.0.0.2:9042");
+    }
+
+    @Test
+    void showsTrueDataCenterOfDrainingPeerInFirstReadOfNewNodeJsClient() {
+        announceStatus(NodeStatus.DRAINING, 2);
+
+        assertThat(readPeers(openNodeJsConnection())).containsExactly("ROWS dc1");
+    }
+
+    private TestClient openNodeJsConnection() {
+        TestClient connection = node.open();
+        connection.call(new Startup(Map.of("CQL_VERSION", "3.0.0", "DRIVER_NAME", "Apache Cassandra Node.js Driver")));
+        return connection;
+    }
+
     @Nested
     class TopologyKnownIssuesTest {
         @Test
@@ -492,18 +541,6 @@ class TopologyEventTest {
             assertThat(Stream.concat(firstEvents.stream(), readPeers(control).stream()))
                     .as("events after a stop of all nodes")
                     .contains("DOWN /10.0.0.2:9042");
-        }
-
-        @Test
-        @ExpectedFailure("peer row before REGISTER")
-        void showsDrainingNodeInFirstReadOfMovedNodeJsControlConnection() {
-            TestClient pooled = node.open();
-            pooled.call(new Startup(Map.of("CQL_VERSION", "3.0.0", "DRIVER_NAME", "Apache Cassandra Node.js Driver")));
-            announceStatus(NodeStatus.DRAINING, 2);
-            node.simulation.runFor(Duration.ofSeconds(2));
-
-            // The driver has closed its pool for node 2, and reads the peers before it registers for events.
-            assertThat(readPeers(pooled)).as("peer row before REGISTER").containsExactly("ROWS dc1-draining");
         }
     }
 

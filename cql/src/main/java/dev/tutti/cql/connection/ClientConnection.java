@@ -243,7 +243,7 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
             return;
         }
         statements = new StatementHandler(service, session, driver);
-        subscriber = driver.createSubscriber(session, this::closeChannel);
+        subscriber = driver.createSubscriber(session, this::closeChannel, service.getEvents()::listDrainedPeers);
         session.setReadsColumnsOfEachPage(driver.readsColumnsOfEachPage());
 
         if (service.getAuthenticator().isLoginRequired()) {

@@ -1,10 +1,13 @@
 package dev.tutti.cql.driver;
 
+import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.cql.execution.Session;
 import dev.tutti.cql.statement.StatementCache;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** How a client's driver differs from the others. No other class tests which driver a connection has. */
 public enum DriverProfile {
@@ -34,13 +37,14 @@ public enum DriverProfile {
         return name.contains("python driver") ? PYTHON : OTHER;
     }
 
-    public EventSubscriber createSubscriber(Session session, Runnable connectionCloser) {
+    public EventSubscriber createSubscriber(
+            Session session, Runnable connectionCloser, Supplier<List<NodeInfo>> drainedPeers) {
         return switch (this) {
             case JAVA -> new JavaSubscriber(session, connectionCloser, true);
             case EARLY_JAVA_4 -> new JavaSubscriber(session, connectionCloser, false);
             case LEGACY_JAVA -> new LegacyJavaSubscriber(session, connectionCloser);
             case PYTHON -> new PythonSubscriber(session, connectionCloser);
-            case NODE_JS -> new NodeJsSubscriber(session, connectionCloser);
+            case NODE_JS -> new NodeJsSubscriber(session, connectionCloser, drainedPeers);
             case OTHER -> new AliasSubscriber(session, connectionCloser);
         };
     }

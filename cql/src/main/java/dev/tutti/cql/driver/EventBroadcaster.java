@@ -59,13 +59,18 @@ public final class EventBroadcaster {
     public void subscribe(EventSubscriber subscriber) {
         if (subscribers.add(subscriber) && subscriber.ignoresDrainingNodes()) {
             subscriber.loop.schedule(RETURN_ANNOUNCEMENT_DELAY_NANOS, () -> announceServingNodes(subscriber));
-            subscriber.announceDrainedPeers(cluster.getMetadata().getNodes().stream()
-                    .filter(node -> node.id() != localNodeId && drainedNodeIds.contains(node.id()))
-                    .toList());
+            subscriber.announceDrainedPeers(listDrainedPeers());
         }
         if (!drainingNodes.isEmpty()) {
             scheduleDrainAnnouncement(subscriber);
         }
+    }
+
+    /** Returns the peers that have not served since clients were told to leave them. Thread-safe. */
+    public List<NodeInfo> listDrainedPeers() {
+        return cluster.getMetadata().getNodes().stream()
+                .filter(node -> node.id() != localNodeId && drainedNodeIds.contains(node.id()))
+                .toList();
     }
 
     /** A driver reconnects to a node that it ignores only after UP, which it misses without a control connection. */

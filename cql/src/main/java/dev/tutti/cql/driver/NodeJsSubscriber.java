@@ -2,11 +2,15 @@ package dev.tutti.cql.driver;
 
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cql.execution.Session;
+import dev.tutti.cql.system.RingView;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Makes the Node.js driver leave each draining node, and reconnect afterwards. The driver closes the pool of a host in
@@ -14,7 +18,7 @@ import java.util.concurrent.TimeUnit;
  * restored data center. See journal/bugs/drivers/nodejs-empty-pool.md. Confined to the control connection's loop.
  */
 final class NodeJsSubscriber extends EventSubscriber {
-    /** A connection that registers this long after STARTUP has served requests, and replaces a control connection. */
+    /** A new client has read the node tables and registered within this time after STARTUP. */
     private static final long MIN_POOLED_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** The time for the driver to apply the rows of the node tables. A blocked application takes longer, and handles
@@ -49,9 +53,15 @@ final class NodeJsSubscriber extends EventSubscriber {
 
     private final long startupNanos;
     private final Map<Integer, Host> hostById = new LinkedHashMap<>();
+    private final Supplier<List<NodeInfo>> drainedPeers;
 
-    NodeJsSubscriber(Session session, Runnable connectionCloser) {
+    /** The peers that the last read before REGISTER showed in another data center. */
+    private List<NodeInfo> peersIgnoredBeforeRegistration = List.of();
+
+    NodeJsSubscriber(Session session, Runnable connectionCloser, Supplier<List<NodeInfo>> drainedPeers) {
         super(session, connectionCloser);
+        this.drainedPeers = drainedPeers;
+        session.setPeerViewMapper(this::createPeerView);
         startupNanos = loop.getClock().getMonotonicNanos();
         session.setPeerReadListener(this::handlePeerRead);
     }
@@ -70,13 +80,34 @@ final class NodeJsSubscriber extends EventSubscriber {
     /** Adds nodes whose pools the driver may have closed on an earlier control connection. */
     @Override
     void announceDrainedPeers(List<NodeInfo> peers) {
-        if (loop.getClock().getMonotonicNanos() - startupNanos >= MIN_POOLED_AGE_NANOS) {
+        if (isPooled()) {
             // The response to REGISTER goes first.
             loop.execute(() -> {
-                peers.forEach(node -> hostById.putIfAbsent(node.id(), new Host(node)));
+                // A peer that has served again since the last read also needs its true data center back.
+                Stream.concat(peers.stream(), peersIgnoredBeforeRegistration.stream())
+                        .forEach(node -> hostById.putIfAbsent(node.id(), new Host(node)));
                 updateRingView();
             });
         }
+    }
+
+    /** Returns whether the connection belongs to a pool, and is not the first control connection of a new client. */
+    private boolean isPooled() {
+        return session.hasAccessedData() || loop.getClock().getMonotonicNanos() - startupNanos >= MIN_POOLED_AGE_NANOS;
+    }
+
+    /**
+     * A control connection that moves to a pooled one reads the peers before REGISTER. The true data center of a drained
+     * peer would make the driver select that peer's closed pool, which fails a PREPARE. See
+     * journal/bugs/drivers/nodejs-prepare-during-drain.md.
+     */
+    private RingView createPeerView(RingView view) {
+        if (isRegisteredFor(EventType.TOPOLOGY_CHANGE) || !isPooled()) {
+            return view;
+        }
+        peersIgnoredBeforeRegistration = drainedPeers.get();
+        return view.withRemoteNodeIds(
+                peersIgnoredBeforeRegistration.stream().map(NodeInfo::id).collect(Collectors.toSet()));
     }
 
     @Override

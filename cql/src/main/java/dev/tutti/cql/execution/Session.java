@@ -16,6 +16,7 @@ import dev.tutti.cql.trace.StatementTrace;
 import dev.tutti.cql.types.Values;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,7 @@ public final class Session {
     private final ResultQueue largeResults;
     private @Nullable String keyspaceName;
     private RingView ringView = RingView.DEFAULT;
+    private UnaryOperator<RingView> peerViewMapper = UnaryOperator.identity();
     private Runnable peerReadListener = () -> {};
     private Runnable schemaReadListener = () -> {};
     private int inFlightCount;
@@ -123,11 +125,17 @@ public final class Session {
     public RingView readRingView(Table table) {
         RingView view = ringView;
         if (table.getName().startsWith("peers")) {
+            view = peerViewMapper.apply(view);
             peerReadListener.run();
         } else if (table.getKeyspaceName().equals("system_schema")) {
             schemaReadListener.run();
         }
         return view;
+    }
+
+    /** Sets what derives the view of one read of system.peers or system.peers_v2 from {@link #getRingView}. */
+    public void setPeerViewMapper(UnaryOperator<RingView> mapper) {
+        peerViewMapper = mapper;
     }
 
     /** Sets what runs when a statement has taken its view of system.peers or system.peers_v2. */
