@@ -22,12 +22,14 @@ The [events after the registration](nodejs-empty-pool.md) keep their order. They
 
 **Result.** The same test ran twice, with three nodes and two Node.js sessions. The control connections moved six times in the two restarts.
 
-| Failed first uses in the restart | Before | After |
-|---|---|---|
-| Plain | 9 of 663 | 0 of 689 |
-| TLS and passwords | 9 of 763 | 0 of 698 |
+| Build | Failed first uses in the restart |
+|---|---|
+| 36f7eb25 | 9 of 663 |
+| 7ba23d08, with TLS and passwords | 9 of 763 |
+| With the fix | 0 of 689 |
+| With the fix, TLS and passwords | 0 of 698 |
 
-No other request of any driver failed in those restarts. In the plain run, the driver's log shows that both sessions reconnected to every node.
+No other request of any driver failed in those restarts. In the run without TLS, the driver's log shows that both sessions reconnected to every node.
 
 **Cost.** The read cannot be told from an application's own query of `system.peers`. That query now returns `<name>-draining` on any pooled connection, until the peer serves again.
 A new client that takes over 1 s from `STARTUP` to its first read of the peers also gets that name. The later events then make it use that peer, but its ring may route less well. This was not tested.
