@@ -32,11 +32,9 @@ public final class ThreadPriorities {
     private static final @Nullable Long SCHED_SETATTR_NUMBER =
             Map.of("amd64", 314L, "aarch64", 274L).get(System.getProperty("os.arch"));
 
-    /** Not C1: while it waits for a busy CPU, the loops run in the interpreter and keep that CPU busy. */
-    private static final List<String> JVM_WORKER_PREFIXES =
-            List.of("C2 Compiler", "ZWorker", "ZDriver", "Shenandoah GC");
-
+    private static final List<String> COLLECTOR_PREFIXES = List.of("ZWorker", "ZDriver", "Shenandoah GC");
     private static final String C1_PREFIX = "C1 Compiler";
+    private static final String C2_PREFIX = "C2 Compiler";
 
     /** Not the VM thread and its runtime workers, which run while the loops are stopped. */
     private static final List<String> JVM_SERVICE_PREFIXES = List.of(C1_PREFIX, "ZDirector", "ZStat", "ForkJoinPool");
@@ -44,27 +42,45 @@ public final class ThreadPriorities {
     // The layout of struct sched_attr.
     private static final int ATTRIBUTES_BYTES = 48;
     private static final int POLICY_OFFSET = 4;
+    private static final int FLAGS_OFFSET = 8;
     private static final int NICE_OFFSET = 16;
+    private static final int REAL_TIME_PRIORITY_OFFSET = 20;
     private static final int RUNTIME_OFFSET = 24;
 
+    private static final int SCHED_OTHER = 0;
+    private static final int SCHED_FIFO = 1;
+    private static final int SCHED_BATCH = 3;
+    private static final long SCHED_FLAG_RESET_ON_FORK = 1;
+
+    private static volatile boolean isLogPromoted;
+
     private enum Priority {
+        /** The lowest real-time priority, which preempts every worker at once. Threads that it starts do not inherit it. */
+        REAL_TIME_LOG(SCHED_FIFO, 0, 0),
         /**
-         * SCHED_OTHER. The workers on the log's processor get their weight's share of the time in which the log could run,
+         * The workers on the log's processor get their weight's share of the time in which the log could run,
          * a whole tick of the kernel at once. At the normal weight that delays 1 to 4% of its writes by 4 ms or more.
          */
-        LOG(0, -20, TimeUnit.MICROSECONDS.toNanos(200)),
-        /** SCHED_OTHER. */
-        FOREGROUND(0, 0, TimeUnit.MICROSECONDS.toNanos(200)),
+        LOG(SCHED_OTHER, -20, TimeUnit.MICROSECONDS.toNanos(200)),
+        FOREGROUND(SCHED_OTHER, 0, TimeUnit.MICROSECONDS.toNanos(200)),
         /**
-         * SCHED_BATCH, on processors without a loop. Loops wait for the compilers' lock, and at a safepoint for the
-         * collector and every background thread, so none of these may have a far greater weight than the others.
+         * On processors without a loop, beside a promoted log. Every loop is slower during a collection, and waits at a
+         * safepoint until the collector's threads have had a processor.
          */
-        JVM_WORKER(3, 9, TimeUnit.MICROSECONDS.toNanos(700)),
+        COLLECTOR(SCHED_BATCH, 0, TimeUnit.MICROSECONDS.toNanos(700)),
         /**
-         * SCHED_BATCH. The loops use at most half of several processors, so the other half serves this class. On a
+         * On processors without a loop. Loops wait for the compilers' lock, and at a safepoint for every background
+         * thread, so neither may have a far greater weight than the other.
+         */
+        JVM_WORKER(SCHED_BATCH, 9, TimeUnit.MICROSECONDS.toNanos(700)),
+        /**
+         * The loops use at most half of several processors, so the other half serves this class. On a
          * single processor it needs a real share, or catch-up never ends under load.
          */
-        BACKGROUND(3, Runtime.getRuntime().availableProcessors() > 1 ? 12 : 2, TimeUnit.MICROSECONDS.toNanos(700));
+        BACKGROUND(
+                SCHED_BATCH,
+                Runtime.getRuntime().availableProcessors() > 1 ? 12 : 2,
+                TimeUnit.MICROSECONDS.toNanos(700));
 
         private final int policy;
         private final int nice;
@@ -92,20 +108,25 @@ public final class ThreadPriorities {
         setPriority(Linux.CURRENT_THREAD, isBackground ? Priority.BACKGROUND : Priority.FOREGROUND);
     }
 
-    /** Has no effect unless the process may lower its nice value, as with systemd's LimitNICE. */
+    /** Has no effect unless the process may raise its priority, as with systemd's LimitRTPRIO or LimitNICE. */
     static void promoteLogThread() {
-        setPriority(Linux.CURRENT_THREAD, Priority.LOG);
+        isLogPromoted = setPriority(Linux.CURRENT_THREAD, Priority.REAL_TIME_LOG)
+                || setPriority(Linux.CURRENT_THREAD, Priority.LOG);
     }
 
     /**
      * Moves the optimizing compiler and the concurrent collector to the background and off the loops' processors. With
-     * spare processors both compilers move. Threads that they start inherit that.
+     * spare processors both compilers move. Otherwise C1 stays: while it waits for a busy CPU, the loops run in the
+     * interpreter and keep that CPU busy. Threads that they start inherit that.
      */
     public static void demoteJvmWorkers(ProcessorAffinity affinity) {
         boolean hasSpareProcessors = affinity.hasSpareProcessors();
+        Priority compilerPriority = hasSpareProcessors ? Priority.JVM_WORKER : Priority.BACKGROUND;
+        Priority collectorPriority = hasSpareProcessors && isLogPromoted ? Priority.COLLECTOR : compilerPriority;
         forEachThread((name, threadId) -> {
-            if (startsWithAny(name, JVM_WORKER_PREFIXES) || (hasSpareProcessors && name.startsWith(C1_PREFIX))) {
-                setPriority(threadId, hasSpareProcessors ? Priority.JVM_WORKER : Priority.BACKGROUND);
+            boolean isCollector = startsWithAny(name, COLLECTOR_PREFIXES);
+            if (isCollector || name.startsWith(C2_PREFIX) || (hasSpareProcessors && name.startsWith(C1_PREFIX))) {
+                setPriority(threadId, isCollector ? collectorPriority : compilerPriority);
                 affinity.restrictWorker(threadId);
             }
         });
@@ -115,7 +136,8 @@ public final class ThreadPriorities {
     static void restrictWorkers(ProcessorAffinity affinity, Predicate<String> isNodeWorker) {
         forEachThread((name, threadId) -> {
             if (isNodeWorker.test(name)
-                    || startsWithAny(name, JVM_WORKER_PREFIXES)
+                    || name.startsWith(C2_PREFIX)
+                    || startsWithAny(name, COLLECTOR_PREFIXES)
                     || startsWithAny(name, JVM_SERVICE_PREFIXES)) {
                 affinity.restrictWorker(threadId);
             }
@@ -146,18 +168,22 @@ public final class ThreadPriorities {
         }
     }
 
-    /** A refusal, as for a process that was started with a higher nice value, leaves the priority unchanged. */
-    private static void setPriority(int threadId, Priority priority) {
+    /** Returns false after a refusal, as for a process that was started with a higher nice value. */
+    private static boolean setPriority(int threadId, Priority priority) {
         if (!Linux.IS_AVAILABLE || SCHED_SETATTR_NUMBER == null) {
-            return;
+            return false;
         }
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
             attributes.set(JAVA_INT, 0, ATTRIBUTES_BYTES);
             attributes.set(JAVA_INT, POLICY_OFFSET, priority.policy);
+            if (priority.policy == SCHED_FIFO) {
+                attributes.set(JAVA_LONG, FLAGS_OFFSET, SCHED_FLAG_RESET_ON_FORK);
+                attributes.set(JAVA_INT, REAL_TIME_PRIORITY_OFFSET, 1);
+            }
             attributes.set(JAVA_INT, NICE_OFFSET, priority.nice);
             attributes.set(JAVA_LONG, RUNTIME_OFFSET, priority.sliceNanos);
-            var _ = (long) Functions.SYSCALL.invokeExact((long) SCHED_SETATTR_NUMBER, threadId, attributes, 0);
+            return (long) Functions.SYSCALL.invokeExact((long) SCHED_SETATTR_NUMBER, threadId, attributes, 0) == 0;
         } catch (Throwable e) {
             throw new IllegalStateException("cannot call sched_setattr", e);
         }
