@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.StringTokenizer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -98,8 +99,9 @@ record FreeMemory(Path root) {
     private static Map<String, Long> readStatistics(Path file) throws IOException {
         var statistics = new HashMap<String, Long>();
         for (String line : Files.readAllLines(file)) {
-            String[] fields = line.split(" +", 3);
-            statistics.put(fields[0], Long.parseUnsignedLong(fields[1]));
+            // A regular expression would be compiled for each of 4,000 lines a second.
+            var fields = new StringTokenizer(line);
+            statistics.put(fields.nextToken(), Long.parseUnsignedLong(fields.nextToken()));
         }
         return statistics;
     }
