@@ -23,7 +23,8 @@ final class CallSiteLinker {
 
     private CallSiteLinker() throws ReflectiveOperationException {
         Object runtime = findMethod("runtime.JVMCI", "getRuntime").invoke(null);
-        Object backend = findMethod("runtime.JVMCIRuntime", "getHostJVMCIBackend").invoke(runtime);
+        Object backend =
+                findMethod("runtime.JVMCIRuntime", "getHostJVMCIBackend").invoke(runtime);
         metaAccess = findMethod("runtime.JVMCIBackend", "getMetaAccess").invoke(backend);
         lookupJavaType = findMethod("meta.MetaAccessProvider", "lookupJavaType", Class.class);
         getAllMethods = findMethod("meta.ResolvedJavaType", "getAllMethods", boolean.class);
@@ -35,7 +36,6 @@ final class CallSiteLinker {
 
     /** Returns empty in a JVM that lacks the interface or the launcher's options. */
     static Optional<CallSiteLinker> tryCreate() {
-        if (Boolean.getBoolean("nolink")) return Optional.empty();
         try {
             return Optional.of(new CallSiteLinker());
         } catch (ReflectiveOperationException | LinkageError e) {
