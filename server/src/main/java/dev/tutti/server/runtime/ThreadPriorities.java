@@ -9,6 +9,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,6 +32,12 @@ public final class ThreadPriorities {
     private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPriorities.class);
     private static final @Nullable Long SCHED_SETATTR_NUMBER =
             Map.of("amd64", 314L, "aarch64", 274L).get(System.getProperty("os.arch"));
+    private static final @Nullable Long IOPRIO_SET_NUMBER =
+            Map.of("amd64", 251L, "aarch64", 30L).get(System.getProperty("os.arch"));
+    private static final int IOPRIO_WHO_PROCESS = 1;
+
+    /** The highest level of the class IOPRIO_CLASS_BE, which all other threads have. */
+    private static final int BEST_EFFORT_IO_PRIORITY = 2 << 13;
 
     private static final List<String> COLLECTOR_PREFIXES = List.of("ZWorker", "ZDriver", "Shenandoah GC");
     private static final String C1_PREFIX = "C1 Compiler";
@@ -95,11 +102,17 @@ public final class ThreadPriorities {
 
     /** Linked on first use, so that other systems never look the symbol up. */
     private static final class Functions {
-        static final MethodHandle SYSCALL = Linker.nativeLinker()
-                .downcallHandle(
-                        Linker.nativeLinker().defaultLookup().findOrThrow("syscall"),
-                        FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_INT, ADDRESS, JAVA_INT),
-                        Linker.Option.firstVariadicArg(1));
+        static final MethodHandle SYSCALL = linkSystemCall(ADDRESS);
+        static final MethodHandle INTEGER_SYSCALL = linkSystemCall(JAVA_INT);
+
+        @SuppressWarnings("restricted") // The launcher enables native access.
+        private static MethodHandle linkSystemCall(ValueLayout secondArgument) {
+            return Linker.nativeLinker()
+                    .downcallHandle(
+                            Linker.nativeLinker().defaultLookup().findOrThrow("syscall"),
+                            FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_INT, secondArgument, JAVA_INT),
+                            Linker.Option.firstVariadicArg(1));
+        }
     }
 
     private ThreadPriorities() {}
@@ -110,8 +123,25 @@ public final class ThreadPriorities {
 
     /** Has no effect unless the process may raise its priority, as with systemd's LimitRTPRIO or LimitNICE. */
     static void promoteLogThread() {
-        isLogPromoted = setPriority(Linux.CURRENT_THREAD, Priority.REAL_TIME_LOG)
+        isLogPromoted = (setBestEffortIoPriority() && setPriority(Linux.CURRENT_THREAD, Priority.REAL_TIME_LOG))
                 || setPriority(Linux.CURRENT_THREAD, Priority.LOG);
+    }
+
+    /**
+     * By default a real-time thread's I/O is real-time too, and the kernel then holds back every read of the disk while
+     * one of the log's writes is in flight. Returns false after a refusal.
+     */
+    private static boolean setBestEffortIoPriority() {
+        if (!Linux.IS_AVAILABLE || IOPRIO_SET_NUMBER == null) {
+            return false;
+        }
+        try {
+            return (long) Functions.INTEGER_SYSCALL.invokeExact(
+                            (long) IOPRIO_SET_NUMBER, IOPRIO_WHO_PROCESS, Linux.CURRENT_THREAD, BEST_EFFORT_IO_PRIORITY)
+                    == 0;
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot call ioprio_set", e);
+        }
     }
 
     /**
