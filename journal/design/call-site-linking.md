@@ -1,0 +1,26 @@
+# Linking lambdas at the start
+
+## Problem
+
+A lambda generates its class on the thread that first reaches it, and the JVM discards compiled code that contains the unlinked call site. The [warm-up](warm-up.md) rehearses a failure for that reason.
+But a node skips the warm-up after a stop of all nodes. A class-loading log of such a node showed about 20 lambdas on its shard at a peer's death, and about 35 at its first flush, with two deoptimizations.
+On a quiet machine these were stalls of up to 8 ms each.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Rehearse after the client port has opened | The scratch cluster would compete with the real load just when that is interpreted |
+| Rewrite each lambda into a class at build time | A bytecode step in every module's build. Not built |
+| The JDK's AOT cache | It links only the call sites that its training run has reached |
+| **Resolve the call sites through the JVM's compiler interface (JVMCI)** | The choice. It is experimental, so the launcher enables it only if the JDK has the module, and a node runs without it |
+
+## Measurements
+
+`ClassPreloader` now takes 2.7 s of CPU instead of 1.5 s, on its own thread. It loads 5,300 more classes into 10 MB more metaspace. Nodes with fewer than four processors do not link.
+
+The two survivors of one headline run at 110,000 operations/s differed in this change. The one without it had 47 `COLD_CODE` stalls of 180 ms in all, and the one with it had 22 of 69 ms.
+The second also ran a profiler, and had the kernel populate the block cache's chunks. Libraries and the cluster module are not linked, so such stalls remain.
+
+The load generator linked its classes and the driver's too at first. The second of the kill then had a p99 of 13 to 58 ms, mostly in the client's I/O threads, against 9 to 13 ms before.
+The cause was not found. The launcher now enables the interface only for nodes, and that was not measured again.
