@@ -14,6 +14,7 @@
 - [A fixed or a steered throttle](design/background-scheduler.md)
 - [Sorted runs of bounded files](design/bounded-files.md)
 - [Snapshots in a bucket](design/bucket-snapshots.md)
+- [Linking lambdas at the start](design/call-site-linking.md)
 - [Clients with wrong clocks](design/client-clocks.md)
 - [Serving requests while a step of the clocks is held](design/clock-steps.md)
 - [Clock faults that all nodes share](design/cluster-clock.md)

@@ -70,3 +70,28 @@ A probe slept for 300 µs and worked for 40, beside two busy threads on its proc
 
 Other slice lengths gave 0.6 to 1.9% at nice 12. Workers at nice 19 or `SCHED_IDLE` would starve beside any other program, and loops wait for them at each safepoint.
 So the log takes nice -20 where it may. Its gain on a node was not measured apart from the reservation's.
+
+### A real-time log, and a collector above the other workers
+
+At nice -20 the log still waited for the workers' processor. And a flush or a catch-up starved the collector there, so collections took seconds and safepoints waited for its threads.
+The two survivors of a headline run are symmetrical, so each got different settings. Each line is one run at 110,000 operations/s on a slow host, over 60 s.
+
+| Change | Counted | Without; with it | The nodes also differed in |
+|---|---|---|---|
+| The log has `SCHED_FIFO` | Preemptions of the log above 1 ms | 234, of 640 ms in all; no longer among the nine largest causes | Two background threads instead of seven; earlier compilation |
+| The collector has nice 0 instead of 9 | Time of young collections; of full ones | 13.8 s and 8.1 s; 6.9 s and 2.6 s | The same, and the log's policy |
+| The same run | The longest safepoint | 104 ms; 7 ms | |
+
+In another run, two background threads without the collector's priority still had a safepoint of 195 ms, so the pool keeps its size. One of 39 ms has occurred with the final settings.
+The collector is raised only beside a promoted log, which it would otherwise delay.
+
+**The first version made the cluster far slower.** A real-time thread's I/O has the real-time class, and `mq-deadline` dispatches no other read while such a write is in flight. Three logs on one disk
+saturated it at 55,000 operations/s, with a read p99 of over 100 ms, and two logs did not. I first blamed a slow host. Alternating with the old build showed the truth.
+The log now takes the best-effort I/O class first, and the saturation is gone.
+
+| Tried and dropped | Result |
+|---|---|
+| Compiling methods after 16 calls instead of 200, for the tasks that run once a second | No visible gain. Up to half of such a task's stall is the collector's entry barrier, which only compiled methods have |
+| No [fill interval](node-log.md#padding) for the log | The median write fell from about 1.9 to 1.4 ms in an outage. It allows 2.5 times as many syncs, mostly of padding |
+| Having the kernel populate the block cache's chunks, outside Java | A profile of the waits for safepoints showed scans and the collector, and no chunk |
+| A pre-touched heap of 20 GiB for the generator | No visible gain |

@@ -61,6 +61,50 @@ taskset -c 12-30 bench/disk-profile /data/tutti-bench 127.0.0 \
 The catch-up itself is small: a survivor scanned 2 MB/s, since blocks have their greatest HLC time in the index. The 27 s are the warm-up's timeout. A full `tutti verify` of 12 GiB took 103 s,
 and found 409 million rows identical. That is probably what an earlier run, stopped after 280 s, was waiting for.
 
+### Four further machines
+
+These runs used the files of 20 GiB and the command above, with 20 s of outage, and 1 s after convergence except on machine A. **The phases were not the standard 60 s.** No answer was wrong. `tutti verify` was not run.
+The copies were identical after 23 to 28 s. Cells are the worst write p99 of the phase's windows in ms, or the read p99 where that is marked R. Steal was at most 0.3% in the measured phases, unless stated.
+"Refused" counts the `Overloaded` errors of the cold start, before the measurement.
+
+| Machine | Build | Load | Healthy | Outage: first 10 s; later | Catch-up | Refused | Result |
+|---|---|---|---|---|---|---|---|
+| A | 54c58fbd | Uniform, 55,000/s | 5.4 | 5.4; 4.0 | 8.6 | 15,000 | Fails |
+| A | 54c58fbd | Zipf, 110,000/s | 3.6 | 6.0; 3.7 | 5.1 | 135,000 | Fails |
+| A | The same, with a profiler | Zipf, 110,000/s | 4.3 | 6.8; 6.0 | 6.8 | 131,000 | Fails |
+| C | 54c58fbd | Zipf, 110,000/s | 13 | 8.8; 5.9 | 9.5 | 268,000 | Fails |
+| C | 54c58fbd | Zipf, 110,000/s | 3.8 | 8.2; 5.2 | 9.0 | 335,000 | Fails |
+| C | 54c58fbd | Uniform, 55,000/s | R 17 | 4.9; 4.4 | 6.2 | 49,000 | Fails |
+| C | The log with real-time I/O | Zipf, 110,000/s | R 63 | 12; 4.1 | R 54 | 440,000 | Fails |
+| C | The same | Zipf, 110,000/s | Overloaded | Overloaded; 4.8 | R 26 | 1,099,000 | Fails |
+| C | The same | Zipf, 110,000/s | Overloaded | Overloaded; 4.8 | R 245 | 912,000 | Fails |
+| C | The same, with up to 17% steal | Uniform, 55,000/s | R 124 | R 39; R 89 | Overloaded | 171,000 | Fails |
+| D | **Final** | Uniform, 55,000/s | R 13 | 7.7; 4.3 | 6.7 | 38,000 | Fails |
+| D | Final | Zipf, 110,000/s | 3.7 | 12; 7.2 | 6.2 | 254,000 | Fails |
+| D | Final | Uniform, 40,000/s | 3.1 | R 18; 2.8 | 3.5 | 9,800 | Fails |
+| D | Final | Uniform, 28,000/s | 2.8 | 4.6; 3.2 | 3.9 | 460 | Passes |
+| D | Final | Uniform, 28,000/s | 2.6 | 4.5; 3.0 | 3.5 | 6,500 | Passes |
+| D | Final | Uniform, 28,000/s | 2.7 | 7.6; 3.2 | 4.1 | 1,700 | Fails |
+| D | Final | Uniform, 20,000/s | 2.5 | 4.1; 2.7 | 3.4 | 130 | Passes |
+| D | Final | Uniform, 20,000/s | 2.2 | 4.0; 2.6 | 3.4 | 0 | Passes |
+
+**No rate has passed three times in a row.** At 20,000 a second both runs passed, and no third was made. Up to 40,000, only the window of the kill failed. No lower rate was run with Zipf keys.
+
+"Final" has [a real-time log and a higher priority for the collector](../design/affinity.md#a-real-time-log-and-a-collector-above-the-other-workers), and [linked lambdas](../design/call-site-linking.md).
+Its generator linked its lambdas too, which probably made the window of the kill worse, and which has been removed since. It did not alternate with 54c58fbd on one machine, so **no gain of the windows' p99 is shown**.
+The stalls that it aims at did fall. These are one survivor's, from two different machines:
+
+| Zipf, 110,000/s | 54c58fbd on C, four survivors | Final on D, two survivors |
+|---|---|---|
+| Preemptions of the log, ms in all | 490 to 610 | Under 60 |
+| Stalls during collections, ms in all | 800 to 1,280 | 640 and 820 |
+| Time of full collections, s | 5.1 to 7.4 | 1.9 and 3.8 |
+| Cold code, ms in all | 80 to 130 | 51 and 60 |
+
+Machine B ran seven experiments, with other settings on each survivor or with a profiler. All failed, with worst windows from 23 ms to overload. Six of them had a log with real-time I/O.
+
+With data in memory, the build with real-time I/O saturated 3 × 4 CPUs at 259,000, 308,000 and 291,000 operations/s. Commit 54c58fbd, in between, reached 253,000, 274,000 and 306,000. Each figure is one window of 8 s.
+
 ### The limit
 
 fio ran 4 KiB random reads beside synchronous writes on the same disk, for 5 s a line.
@@ -80,12 +124,14 @@ A steady second has a p99 of 3 to 4 ms, healthy or not. A window fails when 1% o
 
 | When | p99 of its seconds, ms | Attributed to | Status |
 |---|---|---|---|
-| The first 2 s after the kill | 14 to 53 | Cold code in `ClientSocket`, the client's I/O threads, the collector | Open |
-| The next 8 s | 5 to 10; to 31 with Zipf keys | Queues and the collector | Open. It ends about when the node is known to be down, so attempts and hints for it are the suspects |
-| 6 to 11 s after the restart, on the survivors | 11 to 49 | Preemption, queues and the collector | The first pulls start then. [Binding the loops](../design/affinity.md#three-shard-threads-on-four-processors) removed it in one run with uniform keys. Zipf keys were not run again |
-| The returned node's first seconds | To 24 | It made 1.8 disk reads per read, probably to fill its empty partition cache | A shard with far more data than cache now admits only second misses |
-| Once on each survivor, in one catch-up | 79 and 90 | All loops were suspended | Cause not found |
-| Three times, on several nodes at once | 35 to 53 | Submitting reads took the time | Probably the host's disk |
+| The second of the kill | 9 to 58 | The client's I/O threads, for 60 to 100% in most runs. Then the drivers' new control connections, in tasks of 6 to 11 ms | Open. It is the first obstacle at every rate |
+| 5 to 7 s after the kill, and 6 to 9 s after the restart | 5 to 28 | Flushes and the first pulls filled the workers' processor. They starved the collector and the log. The stalls did not point to hints or to attempts for the dead node | Smaller with the new priorities: 5 to 9 ms in the one run with Zipf keys |
+| Once in some runs | 30 to 195 | Safepoints that waited for threads of low priority | Rarer with the new priorities |
+| Each young collection: one in 1.5 s with Zipf keys | 4 to 5 | ZGC's entry barrier is 12 to 30% of these stalls. It probably pays for a `cpuid` instruction in each compiled method, which takes 4 to 7 µs in these virtual machines | Open. A survivor allocates 360 MB/s, and no site has 5% of that |
+| Every second on each shard | Stalls of 2 ms | The status report, half of it in `countUncovered` | Open |
+| A few times in a run, on several nodes at once | 18 to 33 | Log syncs, or submitting reads | Probably the host's disk |
+| Once, at a kill | 53 | A survivor's loop was suspended for 56 ms, outside a safepoint | Cause not found |
+| A cold start of all nodes under the full load | Overloaded for 5 to 25 s | The compilers share one processor with the collector and the log | Open |
 
 With Zipf keys a survivor's shards spent about 80% of their time in tasks at commit 025f27da, so every extra cost becomes a queue. A sixth of the time had a young collection running, on the one processor that the loops leave.
 
