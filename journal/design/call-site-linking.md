@@ -13,7 +13,7 @@ On a quiet machine these were stalls of up to 8 ms each.
 | Rehearse after the client port has opened | The scratch cluster would compete with the real load just when that is interpreted |
 | Rewrite each lambda into a class at build time | A bytecode step in every module's build. Not built |
 | The JDK's AOT cache | It links only the call sites that its training run has reached |
-| **Resolve the call sites through the JVM's compiler interface (JVMCI)** | The choice. It is experimental, so the launcher enables it only if the JDK has the module, and a node runs without it |
+| Resolve the call sites through the JVM's compiler interface (JVMCI) | Built in bb6251f2, and removed; see below |
 
 ## Measurements
 
@@ -24,3 +24,8 @@ The second also ran a profiler, and had the kernel populate the block cache's ch
 
 The load generator linked its classes and the driver's too at first. The second of the kill then had a p99 of 13 to 58 ms, mostly in the client's I/O threads, against 9 to 13 ms before.
 The cause was not found. The launcher now enables the interface only for nodes, and that was not measured again.
+
+## Decision
+
+The linker was removed again, in the commit "Remove the linking of lambdas through JVMCI". Commit 58b5cbc6 is the last one that has it. It saved about 110 ms of stalls in one run, in which the nodes also differed otherwise,
+and no window's p99 was shown to gain. It needed an experimental interface of the JVM in every node. The same code had probably slowed the load generator, for a reason that was not found.
