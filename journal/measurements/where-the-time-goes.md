@@ -101,3 +101,15 @@ Twenty-one of the 50 generators kept 97,000 of their 110,000 operations/s or mor
 - **Fast machines refused requests too.** The refusals include drivers' retries from the slow partner. But requests that wait for one slow replica also count toward the coordinator's limit for all ranges.
   A limit for each replica would separate the two. It was not tried.
 - **The network's own p99 is over 100 ms.** Only machines with a real network can judge the 5 ms at this size.
+
+## What later runs change in the table
+
+The 150 machines were not run again. These results come from 3 to 12 nodes, and each changes one line of the tables above.
+
+| Line | Later result | Consequence |
+|---|---|---|
+| A request, healthy: computing | With [a disk for each node](a-disk-per-node.md), an operation took 64 to 69 µs with Zipf keys and 82 to 92 µs with uniform keys, at saturation | The 72 to 82 µs above are not a cost of 150 nodes, nor of polling for a shared disk. The gap to the limit remains |
+| The same, by component | [Profiles of other workloads in memory](saturation-profiles.md) are flat: no component has over 25%. Prefetches saved at most 4% of a shard, and nothing on new seeds | No small change closes the gap. None was kept |
+| A request: disk | No disk did more than 36,000 reads/s, where fio did 70,000 to 169,000. A read took 1.3 to 1.4 disk reads with uniform keys, also with a node down | The shards are the likely limit, and the disk is not |
+| A request: why the last were last | [A real-time log and a higher priority for the collector](ten-times-memory.md#four-further-machines) cut the log's preemptions from 490 to 610 ms a run to under 60, on different machines | The windows still miss 5 ms at 55,000 operations/s and above. The first obstacle is the second of the kill, mostly in the client |
+| Restart | After a [power loss with a rack down](power-loss-with-a-rack-down.md), a node's ranges served QUORUM 10 to 13 s after its start. Its client port opened after 17 to 19 s | The warm-up still decides when the port opens. The ranges do not wait for it |
