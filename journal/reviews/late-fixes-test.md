@@ -4,7 +4,7 @@ Model-made, by a tester who wrote none of the code. The finds were shown on real
 
 ## Finds
 
-Both are open, and both need an outage of half a grace period, which the [guarantees](../../docs/reference/guarantees.md#logged-batches) exclude.
+The first is open, and the second was fixed afterwards. Both need an outage of half a grace period, which the [guarantees](../../docs/reference/guarantees.md#logged-batches) exclude.
 
 ### A mark on one replica revives an abandoned batch
 
@@ -31,7 +31,7 @@ The [pause after a lowering](../bugs/replication/lowered-grace-leaves-batch-part
 A table had the default grace period and one replica per range. A node was killed during batches with ordinary timestamps, and their coordinator was restarted. After 16 s the period was lowered to 30 s, and the node was started.
 Five of 60 batches stayed partial in 7 of 10 rounds, and none in 5 rounds with a new period of an hour. An entry stays `LOGGED` if its replica knows of the failure before the first replay.
 
-A pause of the whole new period should fix it, since the table then behaves like a new one. That was not tried. It doubles the delay of purging.
+The pause [now lasts the whole new period](../bugs/replication/lowered-grace-leaves-batch-partial.md), so the table behaves like a new one. That doubles the delay of purging.
 
 ## What held
 
@@ -60,5 +60,5 @@ Nothing endless passes. The earlier limits failed correct runs, so the replaceme
 
 ## Leads not followed
 
-- Each end of `import_mode` starts a new pause. A table with the default grace period that is imported into at least every five days therefore never purges.
+- Each end of `import_mode` starts a new pause. A table with the default grace period that is imported into at least every ten days therefore never purges.
 - `correctCreationTimes` does not correct a pause that was set while all clocks were ahead. A further lowering replaces it.

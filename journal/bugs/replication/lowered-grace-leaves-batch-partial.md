@@ -13,11 +13,14 @@ That table refused its mutation, and the other kept its own.
 | `ALTER TABLE` waits until no older batch is unfinished | It needs a survey of the batch log, which is a new message, and every range's quorum |
 | Refuse every logged batch that the least grace period could reject | Exact, but that is any timestamp older than 15 s. It would break every application that writes event times with `USING TIMESTAMP` |
 | Move the table's creation time, so that it counts as young again | The repair lag and the order of statements use that time too |
-| The table purges nothing, and refuses no further timestamp, for half the new period | Chosen. That is the outage which a batch must survive. `GracePolicy.pauseEndMicros` holds its end |
+| The table purges nothing, and refuses no further timestamp, for half the new period | Tried first, as the outage which a batch must survive. It saved only `STARTED` entries. The check of a `LOGGED` entry's age looks half a period ahead, past the pause, so [such batches were abandoned](../../reviews/late-fixes-test.md#a-lowered-grace-period-abandons-an-unmarked-batch) |
+| The same for the whole new period | Chosen. The table behaves like a new one, except that its timestamp floor stays. `GracePolicy.pauseEndMicros` holds the end |
 
-A new batch with such timestamps is refused at once, because the check of its age looks half a period ahead.
+During the first half of the pause, the check of a batch's age passes for every timestamp above the floor. An outage that began before the statement, and is shorter than half the new period, ends within that half.
+A new backdated batch is accepted then too. That is safe, because at least half a period remains to finish it. From the middle of the pause on, it is refused.
 
-**Cost.** Tombstones from before the statement are purged up to half the new period later. With the default period, that is five days after the end of an import.
-A further lowering replaces the pause, so `gc_grace_seconds = 0` frees space after half of `cluster.min_grace`. A cluster that still has a node of 052ba24f has no logged batches, and no pause.
+**Cost.** Tombstones from before the statement are purged up to one new period later. With the default period, that is ten days after the end of an import.
+A further lowering replaces the pause, so `gc_grace_seconds = 0` frees space after `cluster.min_grace`. A cluster that still has a node of 052ba24f has no logged batches, and no pause.
 
-**Tests.** `finishesABackdatedBatchWhoseGracePeriodIsLowered` and `refusesANewBackdatedBatchOnceTheGracePeriodIsLowered` in `LoggedBatchTest`.
+**Tests.** In `LoggedBatchTest`: `finishesABackdatedBatchWhoseGracePeriodIsLowered`, `finishesAnUnmarkedBatchWhoseGracePeriodIsLowered`,
+`finishesANewBackdatedBatchFromTheFirstHalfOfALoweredGracePeriod` and `refusesANewBackdatedBatchAfterHalfOfALoweredGracePeriod`.

@@ -64,15 +64,15 @@ public record GracePolicy(long graceMicros, long creationMicros, long timestampF
     /**
      * Changes the grace period at wall time nowMicros. What was refused then stays refused.
      *
-     * @param mayHaveBatches whether a logged batch may be unfinished. A lower period then applies only after half its length,
-     *     which is the outage that such a batch must survive
+     * @param mayHaveBatches whether a logged batch may be unfinished. A lower period then applies only after its whole
+     *     length, as for a new table: a replay may start in the first half, and has the second half to finish
      */
     public GracePolicy withGrace(long newGraceMicros, long nowMicros, boolean mayHaveBatches) {
         if (newGraceMicros == graceMicros) {
             return this;
         }
         long newPauseEndMicros =
-                mayHaveBatches && newGraceMicros < graceMicros ? nowMicros + newGraceMicros / 2 : pauseEndMicros;
+                mayHaveBatches && newGraceMicros < graceMicros ? nowMicros + newGraceMicros : pauseEndMicros;
         return new GracePolicy(newGraceMicros, creationMicros, getRefusalHorizonMicros(nowMicros), newPauseEndMicros);
     }
 

@@ -309,17 +309,58 @@ class LoggedBatchTest {
         assertThat(batches.readValues(FIRST_TABLE, SECOND_TABLE)).containsExactly(1, 1);
     }
 
-    @Test
-    void refusesANewBackdatedBatchOnceTheGracePeriodIsLowered() {
+    /** No replay can read the entry, so it is still LOGGED when it becomes older than half the new period. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 12})
+    void finishesAnUnmarkedBatchWhoseGracePeriodIsLowered(int remainingOutageSeconds) {
+        var batches = new BatchScenario();
+        batches.interruptBatch(QUORUM, BATCH, SECOND_TABLE);
+        batches.drop(message -> message.type() == MessageType.READ_REQUEST || BatchScenario.isRepair(message));
+        batches.simulation.runFor(Duration.ofSeconds(SHORT_GRACE_SECONDS));
+        lowerGracePeriod(batches);
+        batches.simulation.runFor(Duration.ofSeconds(remainingOutageSeconds));
+        batches.drop(_ -> false);
+
+        batches.waitForReplays();
+
+        assertThat(batches.readValues(FIRST_TABLE, SECOND_TABLE)).containsExactly(1, 1);
+        assertThat(BatchWorkload.countAbandonedBatches(batches.cluster)).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 19})
+    void finishesANewBackdatedBatchFromTheFirstHalfOfALoweredGracePeriod(int delaySeconds) {
         var batches = new BatchScenario();
         batches.simulation.runFor(Duration.ofSeconds(SHORT_GRACE_SECONDS));
-        batches.execute("ALTER TABLE " + SECOND_TABLE + " WITH gc_grace_seconds = " + SHORT_GRACE_SECONDS);
+        lowerGracePeriod(batches);
+        batches.simulation.runFor(Duration.ofSeconds(delaySeconds));
+        batches.interruptBatch(QUORUM, backdateBatch(batches, 2 * SHORT_GRACE_SECONDS), SECOND_TABLE);
+        assertThat(batches.readValues(FIRST_TABLE, SECOND_TABLE)).containsExactly(1);
+        batches.scenario.isolateNode(batches.reader);
+        batches.simulation.runFor(Duration.ofSeconds(16));
+        batches.simulation.getNetwork().heal();
+
+        batches.waitForReplays();
+
+        assertThat(batches.readValues(FIRST_TABLE, SECOND_TABLE)).containsExactly(1, 1);
+    }
+
+    @Test
+    void refusesANewBackdatedBatchAfterHalfOfALoweredGracePeriod() {
+        var batches = new BatchScenario();
+        batches.simulation.runFor(Duration.ofSeconds(SHORT_GRACE_SECONDS));
+        lowerGracePeriod(batches);
+        batches.simulation.runFor(Duration.ofSeconds(SHORT_GRACE_SECONDS / 2));
 
         CqlResponse response = batches.start(QUORUM, backdateBatch(batches, 2 * SHORT_GRACE_SECONDS))
                 .resultNow();
 
         assertThat(response.message()).contains("half the grace period of table second");
         assertThat(batches.readValues(FIRST_TABLE, SECOND_TABLE)).isEmpty();
+    }
+
+    private static void lowerGracePeriod(BatchScenario batches) {
+        batches.execute("ALTER TABLE " + SECOND_TABLE + " WITH gc_grace_seconds = " + SHORT_GRACE_SECONDS);
     }
 
     private static String backdateBatch(BatchScenario batches, double ageSeconds) {
