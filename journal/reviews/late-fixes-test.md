@@ -23,6 +23,9 @@ Since [a start outranks an abandonment](../bugs/replication/batch-abandoned-whil
 | 077fbff4, before that fix | 13.5 s | 24 s | 0 of 40 |
 
 The fix should stay, because the race that it closed needed no long outage. Closing both needs agreement between a start and an abandonment, such as a Paxos round on the entry.
+`LoggedBatchTest.keepsAnAbandonedBatchAtomicWhenAMinorityMarkReturns` reproduces the find in the simulator. It needs the default `cluster.min_grace`:
+with the shorter one of most scenarios, the abandonment is backdated too little, and wins.
+By reading, any backdated batch is exposed in the same way if it starts seconds before the middle of a table's first grace period, or of the pause after a lowering.
 
 ### A lowered grace period abandons an unmarked batch
 

@@ -24,6 +24,7 @@ import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.simulator.statement.CqlClient;
 import dev.tutti.simulator.statement.CqlResponse;
 import dev.tutti.simulator.statement.FrontEnds;
+import dev.tutti.testkit.junit.ExpectedFailure;
 import dev.tutti.testkit.simulation.SimulatedNetwork.Message;
 import java.time.Duration;
 import java.util.Optional;
@@ -288,6 +289,33 @@ class LoggedBatchTest {
 
         assertThat(batches.readValues(FIRST_TABLE, SECOND_TABLE)).containsExactly(1, 1);
         assertThat(BatchWorkload.countAbandonedBatches(batches.cluster)).isZero();
+    }
+
+    /** The coordinator is isolated once the entry is acknowledged, so its mark reaches only its own replica. */
+    @Test
+    @ExpectedFailure("values after the coordinator has returned")
+    void keepsAnAbandonedBatchAtomicWhenAMinorityMarkReturns() {
+        // With the default minGraceSeconds, an abandonment is backdated far enough for the mark to outrank it.
+        var scenario = new Scenario(1, Layouts.createFleetLayout(3));
+        var batches = new BatchScenario(scenario, SHORT_GRACE_SECONDS, false);
+        batches.simulation.runFor(Duration.ofSeconds(SHORT_GRACE_SECONDS));
+        int peerCount = batches.cluster.getNodes().size() - 1;
+        var logWriteCount = new AtomicInteger();
+        batches.drop(message -> BatchScenario.isLogWrite(message) && logWriteCount.incrementAndGet() > peerCount);
+        var _ = batches.start(QUORUM, backdateBatch(batches, 19));
+        batches.scenario.isolateNode(batches.coordinator);
+        batches.drop(_ -> false);
+        batches.simulation.runFor(Duration.ofSeconds(25));
+        assertThat(BatchWorkload.countAbandonedBatches(batches.cluster)).isPositive();
+        assertThat(batches.readValues(FIRST_TABLE, SECOND_TABLE)).isEmpty();
+
+        batches.simulation.getNetwork().heal();
+        batches.scenario.converge();
+        batches.waitForReplays();
+
+        assertThat(batches.readValues(FIRST_TABLE))
+                .as("values after the coordinator has returned")
+                .isEqualTo(batches.readValues(SECOND_TABLE));
     }
 
     @ParameterizedTest
