@@ -19,6 +19,8 @@ That table refused its mutation, and the other kept its own.
 During the first half of the pause, the check of a batch's age passes for every timestamp above the floor. An outage that began before the statement, and is shorter than half the new period, ends within that half.
 A new backdated batch is accepted then too. That is safe, because at least half a period remains to finish it. From the middle of the pause on, it is refused.
 
+On three real nodes, with an outage of 16 s before a lowering to 30 s, the half pause left 5 of 60 batches partial in three of four rounds. The whole pause left none in four rounds.
+
 **Cost.** Tombstones from before the statement are purged up to one new period later. With the default period, that is ten days after the end of an import.
 A further lowering replaces the pause, so `gc_grace_seconds = 0` frees space after `cluster.min_grace`. A cluster that still has a node of 052ba24f has no logged batches, and no pause.
 
