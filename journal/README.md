@@ -218,6 +218,7 @@
 - [Full disks gave WriteFailure instead of Overloaded every second](bugs/disk-faults/full-disk-unknown-outcome.md)
 - [A full node forgot a `TRUNCATE` beside an old disk](bugs/disk-faults/full-node-forgets-truncate.md)
 - [A full node could not confirm its disk after a reboot](bugs/disk-faults/full-rebooted-node.md)
+- [A read of hidden rows started a second rebuild](bugs/disk-faults/hidden-partition-rebuilds-again.md)
 - [`trust-disk` left intact blocks hidden](bugs/disk-faults/intact-block-stays-hidden.md)
 - [Deletes within a large partition freed no space on a full disk](bugs/disk-faults/large-partition-full-disk.md)
 - [A lowered factor kept a file with a corrupt trailer](bugs/disk-faults/lowered-factor-keeps-corrupt-trailer.md)

@@ -396,6 +396,24 @@ class DamageTest {
         assertThat(fixture.readTimestamps(createKey(1))).containsExactly(5L);
     }
 
+    /** A second report would make the replica rebuild a range that it has already rebuilt. */
+    @Test
+    void reportsNoFurtherCorruptBlockOfHiddenPartition() {
+        fixture.writeFile(IntStream.range(0, 200)
+                .mapToObj(row -> createInsert(createKey(1), row, 7))
+                .toList());
+        Path file = fixture.listFiles("data-").getFirst();
+        fixture.writeFile(List.of(createInsert(createKey(1), 0, 5)));
+        fixture.disk.flipBit(file, 10);
+        fixture.disk.flipBit(file, fixture.disk.readFile(file).length / 4);
+        assertThatThrownBy(fixture::scanAll).isInstanceOf(StorageException.class);
+        fixture.simulation.runUntil(() -> fixture.engine.getDamage() != null);
+        fixture.await(fixture.engine.acknowledgeDamage(fixture.engine.getDamage()));
+
+        assertThat(fixture.readTimestamps(createKey(1))).containsExactly(5L);
+        assertThat(fixture.engine.getDamage()).isNull();
+    }
+
     @Test
     void reportsOnlyRangesOfCorruptBlockAndIgnoresOutdatedAcknowledgement() {
         var reports = new ArrayList<DamageReport>();

@@ -65,7 +65,10 @@ public final class FilePartition implements RowChunks {
             reader = new BlockReader(plan, memory);
         }
 
-        /** Returns null if the filter excludes the partition, or if the plan lacks its index. Reads no data block. */
+        /**
+         * Returns null if the filter excludes the partition, if a damaged block hides it, or if the plan lacks its index.
+         * Reads no data block.
+         */
         public @Nullable FilePartition open(LiveFile source, PartitionKey key) {
             return open(source, key, findSegment(source, key));
         }
@@ -97,7 +100,8 @@ public final class FilePartition implements RowChunks {
 
         /** Like {@link #open(LiveFile, PartitionKey)}, with the result of {@link #findSegment}. */
         public @Nullable FilePartition open(LiveFile source, PartitionKey key, int segment) {
-            if (segment == NO_SEGMENT) {
+            // Damage in a further block of hidden rows would be reported, although no read needs them.
+            if (segment == NO_SEGMENT || source.isHiddenByDamage(key)) {
                 return null;
             }
             BlockIndex index = reader.readSegment(source, segment, true);
