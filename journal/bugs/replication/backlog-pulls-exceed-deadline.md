@@ -72,6 +72,39 @@ A stall of a range does not count while one of its shards runs two other pulls, 
 The five seeds above pass with this limit, and so do 80012805 and, with `OLD_DISKS`, 80008996. No stall timer exceeded 4 s in any of them.
 The closest to its bound was 80008996, with 329 of 359 s.
 
+## Seeds that exceed the new limit
+
+A sweep on 7a215d0a reported these seeds. Each was run again without a limit, for diagnosis only, and then passed every check. All have disk
+accesses of up to 20 ms. The times are virtual seconds of the step that failed.
+
+| Seed | Page bytes | Failed at | Needed | Cause |
+|---|---|---|---|---|
+| 81700045, `OLD_DISKS` | 32 | 430 | 720 | Repetition. The replay of 1,484 logged batches waited for a quorum, and then wrote during the recovery |
+| 81700924, `OLD_DISKS` | 32 | 273 | 288 | The same with 525 batches, during two joins |
+| 81604718 | 32 | 574 | 802 | Repetition. A rebuilding node found at least seven more corrupt blocks, one at a time. Each new rebuild ended the pulls from it, and a version change followed |
+| 81603441 | 32 | 180 | 1,561 | The wait for a handover has the fixed limit. But the handover starts only after the node's removal, whose pulls were slow and were repeated after a version change |
+| 81607044 | 32 | 180 | 227 | The same |
+| 81702673, `OLD_DISKS` | 128 | 355 | 399 | A false stall in `StallTimers`, beside first pulls of up to 130 s in another range |
+
+Seed 81602332 of that sweep had [another cause](../disk-faults/hidden-partition-rebuilds-again.md).
+
+**The repetition is open.** A write that one replica of a pair misses makes the link need a pull. If the source has imported any row from a
+third replica since the last pull, the scan starts at the complete HLC time again. In 81700045 such a pull compared 3,313 rows to find one.
+`BacklogKnownIssuesTest` shows it with a backlog of 200 rows and 30 later imports:
+
+| Event after the backlog was pulled | Rows compared without the imports | With them |
+|---|---|---|
+| A ring change | 0 | 204 |
+| 30 missed writes | At most 60 | 260 |
+
+The third option below would remove it. It does not apply to a source that rebuilds, as in 81604718.
+
+**The limit has three faults, which are open too.** Each makes it fail a seed that it was meant to allow.
+
+- `RecoveryCheck` waits for a handover with `waitUntilNone`, although that step can depend on pulls. The handover itself showed no fault.
+- `StallTimers` compares a watermark with the true time. In 81702673 the cluster clock was 4.3 s behind that, so a converged range seemed older than 10 s for two thirds of the time. The seed passes within the limit if the lag is added to the watermark.
+- `PullHistory` charges the duration of a pull to each of its ranges. In 81700924 the first excess was a range with a short scan that shared a pull with a long one.
+
 ## Other options
 
 None of these was built.
