@@ -109,6 +109,7 @@
 - [CPU per operation after the robustness work](measurements/cpu-per-operation.md)
 - [Final measurements](measurements/final-measurements.md)
 - [What broke at 30, 150 and 1,000 nodes](measurements/fleet-scale.md)
+- [Three builds and Cassandra in rotation](measurements/four-systems-in-rotation.md)
 - [The headline at Zolt's rate, transactions and logins on a quiet machine](measurements/headline-at-zolts-rate.md)
 - [Latency through ring changes, drawn workloads and a long catch-up](measurements/latency-by-event.md)
 - [Latency through a rack outage](measurements/outage-latency.md)
