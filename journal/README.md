@@ -108,6 +108,7 @@
 - [What the fixes since b18cc03 cost](measurements/cost-of-fixes.md)
 - [CPU per operation after the robustness work](measurements/cpu-per-operation.md)
 - [Final measurements](measurements/final-measurements.md)
+- [A sweep of 50,595 seeds](measurements/final-sweep.md)
 - [What broke at 30, 150 and 1,000 nodes](measurements/fleet-scale.md)
 - [Three builds and Cassandra in rotation](measurements/four-systems-in-rotation.md)
 - [The headline at Zolt's rate, transactions and logins on a quiet machine](measurements/headline-at-zolts-rate.md)

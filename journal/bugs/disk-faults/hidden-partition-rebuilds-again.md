@@ -15,4 +15,6 @@ The first guess was that the simulator was wrong, because nothing bounds the tim
 **Fix.** `FilePartition.Opener` skips a file in which damage hides the partition. The result of a read is the same. If the first block becomes
 readable again, reads visit the others again and report them. Purging is unaffected, because `ShadowedDataProbe` checks for hidden partitions first.
 
+**Not examined.** By reading, a point read still visits the blocks of discarded ranges, so damage there could also start a needless rebuild.
+
 **Test.** `DamageTest.reportsNoFurtherCorruptBlockOfHiddenPartition` fails without the fix. The seed passes with it.

@@ -1,0 +1,25 @@
+# A sweep of 50,595 seeds
+
+The goal was 100,000 new seeds without a failure. **It is missed.** A seed costs [about 1.6 s of CPU](simulator-cpu.md), and the machine also ran other tests.
+No seed gave a wrong answer, but 25 missed the time limit of a recovery. The sweep moved to a new commit after each group of fixes.
+
+| Commit | First seeds | Default profile | `OLD_DISKS` | Failed |
+|---|---|---|---|---|
+| 54c58fbd | 80000000 | 10,000 | 4,000 | 7 |
+| 55efc17b | 81000000; 81100000 | 2,859 | 2,395 | 4 |
+| a23202a1 | 81200000; 81300000 | 6,124 | 4,964 | 7 |
+| 4203bb37 | 81400000; 81500000 | 370 | 336 | 0 |
+| 7a215d0a, which replaced the limit | 81600000; 81700000 | 7,922 | 6,842 | 7 |
+| ed19ab5c, the last change of the product | 81800000; 81900000 | 2,611 | 2,172 | 0 |
+
+Up to 28 seeds were running at each change of the commit. They are not counted, and slow seeds are likelier than others to be among them.
+
+| Failed seeds | Cause | State |
+|---|---|---|
+| 81001560 | [A node left before any member knew of it](../bugs/membership/departure-known-only-to-leaver.md) | Fixed |
+| 81602332 | [A read of hidden blocks started a second rebuild](../bugs/disk-faults/hidden-partition-rebuilds-again.md) | Fixed |
+| Nine before 7a215d0a | [Slow pulls](../bugs/replication/backlog-pulls-exceed-deadline.md), for which the limit allowed only one pass | They passed all checks under the new limit, two of them under its draft |
+| Six on 7a215d0a | [Slow or repeated pulls, and three faults of the new limit](../bugs/replication/backlog-pulls-exceed-deadline.md#seeds-that-exceed-the-new-limit) | Open. They pass all checks without the limit |
+| 81101885, and the seven on a23202a1 | Probably slow pulls: each trace has a long pull that ends in its last 16 s | Not run further, so their final checks never ran |
+
+The new limit [is weaker against slow and repeated pulls](../reviews/late-fixes-test.md#test-edits) than both earlier ones.
