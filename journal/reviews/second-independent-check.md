@@ -111,3 +111,58 @@ No way to a wrong answer was found in these changes.
 `ProgressDeadline` still fails every permanent stall. But it counts the transfers of any node as progress, not those that the awaited step needs.
 So a step that stalls for over three minutes and then ends can pass, while unrelated pulls repeat. The extension applies to every layout, but is long only with small pages on slow disks.
 The limit has since been [replaced by one with a timer per range](../bugs/replication/backlog-pulls-exceed-deadline.md#the-limit).
+
+## After the last fixes
+
+Another model, which also wrote none of the code, repeated the check on commit ed19ab5c. It found no lost write and no wrong answer.
+The runs shared a busy machine, and none was repeated after a failure.
+
+### Faults under load
+
+Both runs used the method above, with every fault and a new seed.
+
+| Seed | Run | Requests | Refused | Outcome unknown | Violations |
+|---|---|---|---|---|---|
+| 3101 | 256 ranges, the serial collector, `cluster.min_grace` at 2 s | 626,235 | 96,118 | 8,949 | 0 |
+| 3102 | 4,096 ranges, the launcher's JVM flags, the warm-up, `cluster.min_grace` at 30 s | 783,200 | 141,833 | 11,977 | 0 |
+
+No wait timed out, and no node logged an error. In the phases without a fault, all 49,518 requests succeeded. Beside an excluded rack, 18,290 of 18,310 QUORUM requests succeeded.
+The runs confirmed 380,735 reads from memory, replayed 1,972 batches and recovered 380 conditional writes. The first folded 6,248 counter cells. The second folded none, because its write window of 15 minutes outlasted the load.
+The checker again reported all 30 violations that were planted, this time in the history of seed 3101.
+
+A comparison of the checker with the guarantees found three gaps. A further script closed them on the same histories, and its two rules reported planted violations.
+
+| Gap | Added check | Result |
+|---|---|---|
+| A lease that never expires would pass | No statement shows a holder more than 5 s after its first sighting, or 7 s during a clock fault | 0 violations in 16,100 sightings |
+| An acknowledgement at ONE bound no read | A later read at ALL shows the write or delete, unless a disk was restored or replaced in between | 0 violations in 39,613 rows |
+| A wrong `Invalid` counts as an allowed refusal | The errors were listed by class | No request got `Invalid` |
+
+The promises that were not checked above remain unchecked, except for the upgrade. The faults include no damaged block and no lowered grace period, which are the subjects of the last two fixes.
+Those changes, ed19ab5c and 48a8c6cc, were only read.
+
+### The rolling upgrade
+
+Three nodes with TLS and passwords were upgraded from 052ba24f and then restarted again, with two open sessions of each of [four drivers](upgrade-with-four-drivers.md).
+All 71,226 rows, 7,924 deletes, 3,567 batches and 3,567 conditional writes were kept, and none of 3,931 refused keys appeared. A snapshot of the old release was restored exactly.
+
+| Failed requests | Upgrade | Restart of the new release |
+|---|---|---|
+| Python without retries | 2 of 9,151 | 0 of 13,785 |
+| First uses of a statement, Node.js | 11 of 902 | 0 of 922 |
+| All other requests of the load | 0 of 79,078 | 0 of 119,139 |
+
+The failures came while nodes of 052ba24f drained, and the changelog describes both kinds.
+
+### The README's commands
+
+Each ran in a network namespace with only loopback, and with Maven's dependencies already downloaded.
+
+| Command | Tree | Cores | Result |
+|---|---|---|---|
+| `bin/tutti demo` | A fresh clone | 4 | Passed in 117 s, including the build |
+| `bin/tutti demo` | The unpacked release archive | 2 | Passed in 90 s |
+| `bin/tutti demo` | The same, without Maven on the path | 4 | Passed |
+| `bin/test -o -pl core,testkit,storage -am` | A source export without `.git` | 4 | Passed in 128 s: 660 tests, of which 3 are expected failures |
+
+The release archive has no `bin/test`, although the README in it offered that command without a condition. The README now says that the archive contains no tests.
