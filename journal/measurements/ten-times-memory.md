@@ -91,7 +91,7 @@ The copies were identical after 23 to 28 s. Cells are the worst write p99 of the
 **No rate has passed three times in a row.** At 20,000 a second both runs passed, and no third was made. Up to 40,000, only the window of the kill failed. No lower rate was run with Zipf keys.
 
 "Final" has [a real-time log and a higher priority for the collector](../design/affinity.md#a-real-time-log-and-a-collector-above-the-other-workers), and [linked lambdas](../design/call-site-linking.md).
-Its generator linked its lambdas too, which probably made the window of the kill worse, and which has been removed since. It did not alternate with 54c58fbd on one machine, so **no gain of the windows' p99 is shown**.
+Its generator linked its lambdas too, which probably made the window of the kill worse, and which has been removed since. These runs did not alternate with 54c58fbd on one machine, so they show **no gain of the windows' p99**. [Later runs](#alternating-54c58fbd-and-54ea63d6) did alternate.
 The stalls that it aims at did fall. These are one survivor's, from two different machines:
 
 | Zipf, 110,000/s | 54c58fbd on C, four survivors | Final on D, two survivors |
@@ -104,6 +104,35 @@ The stalls that it aims at did fall. These are one survivor's, from two differen
 Machine B ran seven experiments, with other settings on each survivor or with a profiler. All failed, with worst windows from 23 ms to overload. Six of them had a log with real-time I/O.
 
 With data in memory, the build with real-time I/O saturated 3 × 4 CPUs at 259,000, 308,000 and 291,000 operations/s. Commit 54c58fbd, in between, reached 253,000, 274,000 and 306,000. Each figure is one window of 8 s.
+
+### Alternating 54c58fbd and 54ea63d6
+
+Commit 54ea63d6 has the real-time log and the raised collector, and no linker. The two commits ran alternately on one further machine, with uniform keys at 55,000 operations/s.
+All six runs used the same files of 20 GiB, which 54ea63d6 had loaded once, so each run also had the writes of the earlier ones. Each commit ran its own generator.
+The command is the one above, with `bench/latency-digest 127.0.0` for `bench/disk-profile`, and `--healthy 20s`. **The phases were not the standard 60 s**, and `tutti verify` was not run.
+`ps` showed one `SCHED_FIFO` thread in node 1 with 54ea63d6, and none with 54c58fbd.
+
+**All six runs fail.** No answer was wrong. Cells are the read/write p99 of every window of 10 s, in ms. Steal is the highest of any window.
+
+| Run | Commit | Healthy | Outage | Catch-up | Converged | Failed windows, of 9 | Steal, % | Refused in the cold start |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 54c58fbd | 17/13, 16/12 | 4.1/7.2, 3.0/5.7, 3.0/5.2 | 3.4/5.3, 2.8/4.7, 3.0/6.1 | 6.6/9.6 | 8 | 0.3 | 59,000 |
+| 2 | 54ea63d6 | 1.9/4.3, 1.9/3.5 | 4.9/6.8, 2.2/3.9, 1.9/3.5 | 8.5/11, 12/13, 10/11 | 16/11 | 5 | 0.8 | 63,000 |
+| 3 | 54c58fbd | 14/12, 26/13 | 3.4/5.2, 2.2/4.2, 2.0/3.4 | 2.8/4.6, 1.9/3.2, 3.5/6.8 | 1.7/2.8 | 4 | 0.1 | 35,000 |
+| 4 | 54ea63d6 | 1.4/2.8, 1.7/3.4 | 3.2/4.6, 1.7/3.2, 1.7/3.0 | 3.1/5.2, 2.8/5.2, 2.1/3.5 | 1.2/2.5 | 2 | 0.0 | 66,000 |
+| 5 | 54c58fbd | 32/13, 13/11 | 3.6/5.0, 2.2/3.9, 2.1/3.5 | 4.4/6.3, 32/16, 2.4/4.0 | 69/25 | 6 | 7.6 when converged, and 0.1 before | 37,000 |
+| 6 | 54ea63d6 | 1.6/3.4, 188/38 | **12,059**/506, 3.2/5.2, 2.0/3.5 | 4.0/6.3, 3.2/5.7, 29/18 | 213/54 | 7 | 8.1, 6.4, 0.6 and 10.7, by phase | 43,000 |
+
+The copies were identical after 27 to 28 s, and a read took 1.34 to 1.39 disk reads. In runs 1 to 5, only 30 to 40 requests failed after the warm-up, all on the killed node's connections.
+
+**In run 6, 6,455 requests failed in the outage**, of which 5,231 were `Overloaded`. A failure counts as 12 s, which explains that window's p99. The three seconds after the kill had a p99 of over 500 ms,
+all attributed to the client's I/O threads. The steal is the likely cause. No run of 54c58fbd had such steal at its kill, so these runs do not show whether the new priorities make it worse.
+
+- The worst windows were 17, 26 and 69 ms for 54c58fbd, and 16, 5.2 and 12,059 ms for 54ea63d6. The ranges overlap, so **no gain of the worst window is shown**.
+- The healthy phase differs. All six healthy windows of 54c58fbd failed, with a read p99 of 13 to 32 ms. Their worst seconds were mostly stalls of `RingBlockLoader`, which submits the disk reads.
+  Five of the six of 54ea63d6 passed, and the sixth was in the phase with 8.1% steal. Run 2 had the same stalls after its catch-up, so they are not gone. Many commits lie between the two, and the cause of the difference was not found.
+- Preemptions of the log caused 7 to 10% of the slowest requests in the outages of 54c58fbd, and were not among the five main causes of any phase with 54ea63d6.
+- Log syncs caused 29 to 44% of the slowest requests in every catch-up. In that of run 2, each survivor's loop was also suspended once for about 60 ms.
 
 ### The limit
 
