@@ -23,3 +23,13 @@ Up to 28 seeds were running at each change of the commit. They are not counted, 
 | 81101885, and the seven on a23202a1 | Probably slow pulls: each trace has a long pull that ends in its last 16 s | Not run further, so their final checks never ran |
 
 The new limit [is weaker against slow and repeated pulls](../reviews/late-fixes-test.md#test-edits) than both earlier ones.
+
+## Reproductions of earlier bugs
+
+The 111 scripts that reproduce earlier bugs on real processes ran beside the sweep. On 8ad9e109, 106 passed, and on ed19ab5c, 104.
+
+| Scripts | Result on ed19ab5c |
+|---|---|
+| Five that follow an earlier manual or omit a new option | They fail on both commits. Their adapted copies pass. That of the migration guide is weaker in two of three cases, since the guide now stops late writes before the scan |
+| A catch-up over 90 million deleted rows, limited to 150 s | It failed at a load average near 85, and had taken 145 s on 8ad9e109 under similar load. Without the sweep it took 41 s. While it scans, `tutti status` reports "stalled" |
+| A snapshot of a shared, damaged file | The script did not get the file layout that it needs. It passed in one further run |
