@@ -22,6 +22,14 @@ A node of 052ba24f that still runs at version 3 connects, because its handshake 
 checkpoint from the same log entry. The hash in each decision reveals that, and the node then fetches the checkpoint. The
 changelog asks for version 4 before a rolling upgrade, so this is only a second line of defence.
 
+## Raising the floor to version 5
+
+Version 6 carries the fixes of batches, counters and conditional writes, and the floor rose to e44a114f with it. The 19 features of version 5
+went with their fallbacks, as did the writer of sorted files of version 2 and the tests of mixed clusters of versions 4 and 5.
+A stored member now counts as having offered version 5, so an older directory gets its internal tables at its first start.
+`idleNanos`, `acceptsEmptyPages`, `allowsLoggedBatches` and `cluster.admitReplacement` stay, because e44a114f requires or calls them.
+`BootstrapStartTest` got its joint move from version 4, and now gets it from a factor above the node count.
+
 ## What was not done
 
 - **A restore's state stays in the table's comment.** The plan was a component of `TableMetadata`. But a node of 052ba24f reads
@@ -34,7 +42,7 @@ changelog asks for version 4 before a rolling upgrade, so this is only a second 
 
 ## How it is tested
 
-`RollingRestartTest.upgradesPreviousReleaseWithoutClientError` builds 052ba24f from the history, and upgrades three of its nodes one at
+`RollingRestartTest.upgradesPreviousReleaseWithoutClientError` builds the floor's release from the history, and upgrades three of its nodes one at
 a time under checked load. It takes one node back, and changes the schema through every node at each stage. The fixtures cover stored data.
 
 ## Optional components
@@ -50,7 +58,7 @@ Stored data of earlier commits may lack these components, so their readers must 
 | `isLogCreated`; `isRecoverable` | A manifest's layout; its damaged blocks | A missing log is noticed only after the first flush; the block is not read again |
 | `hasUnconfirmedRollback` | A shard's history of starts | No rollback awaits the confirmation of the epoch |
 | `types`, `isInImportMode` | The metadata and `manifest.json` | No user-defined types; `import_mode = false` |
-| `protocolVersion`, or a value below 4 | A member in the metadata | The member counts as having offered version 4 |
+| `protocolVersion`, or a value below 5 | A member in the metadata | The member counts as having offered version 5 |
 | `isMoveCancelled` | A member in the metadata | `cancel-move` reverses the state |
 | `pendingChanges`, `recentTruncations`, `intents`, `statementRecords`, `batchRetentions` | The metadata's schema | The list is empty |
 | `tuningValues`; `column` | A table's options; a column drop | No tuning option was set; the dropped column's kind and type are unknown |

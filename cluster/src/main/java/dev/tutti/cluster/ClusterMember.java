@@ -137,7 +137,7 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
         dataLosses = new DataLossRecorder(context, dataLossFile);
         removals = new RemovalGuard(context, proposer, dataLosses, localNode.diskId());
         maintenance = new AcceptorMaintenance(context, proposer);
-        recovery = new MetadataRecovery(context, broadcaster, soleAcceptorGuard, dataLosses);
+        recovery = new MetadataRecovery(context, broadcaster, soleAcceptorGuard);
         Consumer<ClusterMetadata> addressCheck = metadata -> {
             NodeInfo recorded = metadata.getNodeByDiskId(startup.candidate().diskId());
             if (recorded != null

@@ -3,12 +3,10 @@ package dev.tutti.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.TestCluster.Node;
-import dev.tutti.cluster.change.ChangeFailedException.Reason;
 import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.metadata.AcceptedDataLoss;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.MemberHistory;
-import dev.tutti.cluster.version.ProtocolVersions;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
@@ -62,29 +60,6 @@ class ExclusionTest {
 
         assertThat(cluster.waitForFailure(replacement.start(cluster.getSeeds(), lost.getAddress()).startup))
                 .hasMessageContainingAll(lost.getAddress(), "--node-is-stopped");
-    }
-
-    /** A seed of 052ba24f serves only cluster.admit, and does not check that a replacement is safe. */
-    @Test
-    void asksNoSeedOfEarlierReleaseToAdmitReplacement() {
-        TestCluster cluster = TestCluster.start(3);
-        Node oldSeed = cluster.get(0);
-        Node node = cluster.get(2);
-        cluster.simulation
-                .getNetwork()
-                .setDropFilter(message -> message.target().address().equals(oldSeed.getAddress())
-                        && message.getRpcMethod().equals("cluster.admitReplacement"));
-        node.machine.losePower();
-        node.machine.getDisk().erase();
-
-        node.start(List.of(oldSeed.getAddress()), node.getAddress());
-        cluster.runForSeconds(60);
-
-        assertThat(node.startup).isNotDone();
-        assertThat(node.seedClient.findWaitCause().orElseThrow()).contains("an upgraded member in --seeds");
-        node.machine.killProcess();
-        node.start(List.of(oldSeed.getAddress(), cluster.get(1).getAddress()), node.getAddress());
-        cluster.waitUntil(TIMEOUT, node::isServing);
     }
 
     @Test
@@ -159,27 +134,6 @@ class ExclusionTest {
         assertThat(loss.formatWarning()).contains("5 ranges of keyspace music (0-3, 7)", "tutti clear-data-loss");
         assertThat(listPendingLosses(cluster, node)).isEmpty();
         assertThat(MemberHistory.of(node.getMetadata()).dataLosses()).isEmpty();
-    }
-
-    @Test
-    void recordsNoHistoryWhileMemberRunsEarlierRelease() {
-        var cluster = new TestCluster(1, 5, 16);
-        cluster.nodes.forEach(node -> node.protocolVersion = ProtocolVersions.SUPPORTED.oldest());
-        cluster.startAll();
-        Node node = cluster.get(0);
-        int lostId = cluster.get(4).getId();
-        cluster.get(4).machine.losePower();
-        cluster.simulation.await(((ClusterMember) node.getService())
-                .recordDataLoss("tutti trust-disk", node.getAddress(), "all ranges"));
-        cluster.runForSeconds(30);
-
-        assertThat(node.getFailureReason(new RingChange.RemoveNode(lostId, true)))
-                .isEqualTo(Reason.INVALID);
-        assertThat(node.propose(new RingChange.RemoveNode(lostId))
-                        .getCheckpoint()
-                        .history())
-                .isNull();
-        assertThat(listPendingLosses(cluster, node)).hasSize(1);
     }
 
     @Test

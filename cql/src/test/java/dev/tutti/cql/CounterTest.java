@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.counter.CounterUpdate;
-import dev.tutti.testkit.simulation.SimulatedProcess;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -96,14 +95,5 @@ class CounterTest {
         assertThat(client.select("DESCRIBE TABLE t").getFirst()).contains("n counter", "s counter static");
         assertThat(client.select("SELECT flags FROM system_schema.tables WHERE keyspace_name = 'ks'"))
                 .containsExactly("{'compound'}", "{'compound','counter'}");
-    }
-
-    @Test
-    void refusesCounterColumnDuringUpgrade() {
-        TestClient upgrading =
-                new TestNode(CqlSettings.DEFAULTS, SimulatedProcess.DEFAULT_MEMORY_BUDGET_BYTES, 4).connect();
-
-        assertThat(upgrading.getError("CREATE TABLE t (k int PRIMARY KEY, n counter)"))
-                .contains("until every node has been upgraded");
     }
 }

@@ -8,7 +8,6 @@ import com.datastax.oss.protocol.internal.request.Startup;
 import com.datastax.oss.protocol.internal.request.query.QueryOptions;
 import com.datastax.oss.protocol.internal.response.Result;
 import dev.tutti.replication.request.RequestFailure;
-import dev.tutti.testkit.simulation.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -169,16 +168,5 @@ class ListTest {
         node.data.setFailures(_ -> Optional.of(new RequestFailure.TimedOut(2, 1, "no answer")));
 
         assertThat(client.getError("UPDATE t SET l[0] = 7" + ROW)).startsWith("READ_TIMEOUT");
-    }
-
-    @Test
-    void refusesNonFrozenColumnsDuringUpgrade() {
-        TestClient upgrading =
-                new TestNode(CqlSettings.DEFAULTS, SimulatedProcess.DEFAULT_MEMORY_BUDGET_BYTES, 4).connect();
-        upgrading.run("CREATE TYPE u (a int)", "CREATE TABLE t (k int PRIMARY KEY, f frozen<list<int>>)");
-
-        assertThat(upgrading.getError("CREATE TABLE l (k int PRIMARY KEY, v list<int>)"))
-                .contains("until every node has been upgraded");
-        assertThat(upgrading.getError("ALTER TABLE t ADD v u")).contains("until every node has been upgraded");
     }
 }

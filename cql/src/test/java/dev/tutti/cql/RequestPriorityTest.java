@@ -8,7 +8,6 @@ import com.datastax.oss.protocol.internal.request.Startup;
 import com.datastax.oss.protocol.internal.response.AuthSuccess;
 import com.datastax.oss.protocol.internal.response.Result;
 import dev.tutti.cql.types.Values;
-import dev.tutti.testkit.simulation.SimulatedProcess;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
@@ -129,13 +128,5 @@ class RequestPriorityTest {
         assertThat(administrator.getError("ALTER ROLE job WITH PRIORITY = 'low'"))
                 .contains("PRIORITY must be");
         assertThat(job.select("LIST ROLES")).containsExactly("'job' false true 'background'");
-    }
-
-    @Test
-    void refusesPriorityBeforeAllNodesAreUpgraded() {
-        var oldNode = new TestNode(CqlSettings.DEFAULTS, SimulatedProcess.DEFAULT_MEMORY_BUDGET_BYTES, 4);
-
-        assertThat(oldNode.connect().getError("CREATE ROLE job WITH PRIORITY = 'background'"))
-                .contains("until every node has been upgraded");
     }
 }

@@ -10,7 +10,6 @@ import com.datastax.oss.protocol.internal.response.AuthSuccess;
 import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.cluster.metadata.Replication;
 import dev.tutti.cql.types.Values;
-import dev.tutti.testkit.simulation.SimulatedProcess;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.UUID;
@@ -111,17 +110,6 @@ class TracingTest {
 
         assertThat(selectSession(client, "*", id)).singleElement().asString().doesNotContain("secret");
         assertThat(selectActivities(client, id)).isNotEmpty().noneMatch(activity -> activity.contains("secret"));
-    }
-
-    @Test
-    void warnsInsteadOfTracingDuringAnUpgrade() {
-        TestClient upgrading =
-                new TestNode(CqlSettings.DEFAULTS, SimulatedProcess.DEFAULT_MEMORY_BUDGET_BYTES, 4).connect();
-
-        Frame response = upgrading.callTraced(new Query("SELECT key FROM system.local"));
-
-        assertThat(response.tracingId).isNull();
-        assertThat(response.warnings).singleElement().asString().contains("upgraded");
     }
 
     @Test

@@ -27,9 +27,6 @@ public interface StorageMaintenance {
     /** Sets what compaction calls, on the loop, for the current policy. Until then nothing is purged. */
     void setRetentionPolicySource(Supplier<RetentionPolicy> source);
 
-    /** Writes further files in format version 3, which the previous release cannot read. It lasts until the engine is closed. */
-    void enableCompactFiles();
-
     /** Estimates, on another thread, what the files hold of each table id. Memtables are left out. */
     CompletableFuture<Map<Integer, TableSize>> estimateTableSizes();
 

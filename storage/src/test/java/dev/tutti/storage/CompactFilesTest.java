@@ -22,26 +22,13 @@ class CompactFilesTest {
     private static final int TRAILER_BYTES = 40;
 
     @Test
-    void writesVersion2UntilCompactFilesAreEnabled() {
-        EngineFixture fixture = createVersion2Fixture(1);
-        fixture.await(fixture.engine.compact());
-        assertThat(listVersions(fixture)).containsOnly(2);
-        long version2Bytes = fixture.engine.getStatistics().fileBytes();
-
-        fixture.engine.enableCompactFiles();
-        fixture.await(fixture.engine.compact());
-
-        fixture.simulation.runFor(Duration.ofSeconds(1));
-        assertThat(listVersions(fixture)).containsOnly(3);
-        assertThat(fixture.engine.getStatistics().fileBytes()).isLessThan(version2Bytes);
-    }
-
-    @Test
-    void conversionLosesNothingToPowerLossAtAnyOperation() throws StorageException {
+    void fullCompactionLosesNothingToPowerLossAtAnyOperation() throws StorageException {
         for (int operationCount = 0, completedCount = 0; completedCount < 3; operationCount++) {
-            EngineFixture fixture = createVersion2Fixture(operationCount);
+            var fixture = new EngineFixture(operationCount, EngineFixture.createManualFlushSettings());
+            fixture.writeFile(createRows(0));
+            fixture.writeFile(createRows(1));
             SortedMap<PartitionKey, byte[]> expected = fixture.scanAll();
-            fixture.engine.enableCompactFiles();
+
             fixture.machine.losePowerAfter(operationCount);
             CompletableFuture<Void> compaction = fixture.engine.compact();
             fixture.simulation.runUntil(() -> compaction.isDone() || !fixture.machine.isRunning());
@@ -84,25 +71,9 @@ class CompactFilesTest {
         assertThatThrownBy(fixture::scanAll).isInstanceOf(StorageException.class);
     }
 
-    private static EngineFixture createVersion2Fixture(long seed) {
-        var fixture = new EngineFixture(seed, EngineFixture.createManualFlushSettings());
-        fixture.writesCompactFiles = false;
-        fixture.restartAfterPowerLoss();
-        fixture.writeFile(createRows(0));
-        fixture.writeFile(createRows(1));
-        return fixture;
-    }
-
     private static List<Mutation> createRows(int row) {
         return IntStream.range(0, PARTITION_COUNT)
                 .mapToObj(partition -> createInsert(createKey(partition), row, partition))
-                .toList();
-    }
-
-    private static List<Integer> listVersions(EngineFixture fixture) {
-        return fixture.listFiles("data-").stream()
-                .map(fixture.disk::readFile)
-                .map(content -> Bytes.getInt(content, content.length - 3 * Integer.BYTES))
                 .toList();
     }
 }

@@ -50,9 +50,6 @@ final class EngineFixture {
     RetentionPolicy policy = RetentionPolicy.RETAIN_ALL;
     StorageEngine engine;
 
-    /** Takes effect at the next start. */
-    boolean writesCompactFiles = true;
-
     /** Compaction slices wait for this. */
     CompletableFuture<Void> compactionGate = CompletableFuture.completedFuture(null);
 
@@ -98,9 +95,7 @@ final class EngineFixture {
                 .thenApply(engines -> {
                     StorageEngine opened = engines.getFirst();
                     opened.setRetentionPolicySource(() -> policy);
-                    if (writesCompactFiles) {
-                        opened.enableCompactFiles();
-                    }
+
                     engine = opened;
                     return opened;
                 });

@@ -52,7 +52,6 @@ final class NodeFixture {
         return new NodeStorage(DIRECTORY, process.getFileSystem(), settings, log, shards)
                 .open((old, _, _) -> old.states().getFirst())
                 .thenAccept(opened -> {
-                    opened.forEach(StorageEngine::enableCompactFiles);
                     engines = opened;
                 });
     }

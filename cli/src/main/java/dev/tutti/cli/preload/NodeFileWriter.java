@@ -125,7 +125,7 @@ final class NodeFileWriter {
                 settings,
                 0,
                 ThreadLocalRandom.current().nextLong());
-        store.enableCompactFiles();
+
         long fileBytes = FileCutter.computeFileBytes(settings, shardBytes);
         List<List<List<SortedFile>>> runsByTable = ZoltWorkload.TABLES.parallelStream()
                 .map(benchTable -> {

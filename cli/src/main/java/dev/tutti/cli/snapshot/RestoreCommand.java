@@ -103,9 +103,8 @@ public final class RestoreCommand extends TransferCommand {
             List<String> coordinators = listCoordinators(status);
             List<String> addresses = listServingNodes(status, coordinators);
             int minTaskCount = TASKS_PER_STREAM * concurrency * addresses.size();
-            Snapshot snapshot = bucket == null
-                    ? readSnapshot(file, minTaskCount)
-                    : readSnapshot(bucket, status, minTaskCount, output);
+            Snapshot snapshot =
+                    bucket == null ? readSnapshot(file, minTaskCount) : readSnapshot(bucket, minTaskCount, output);
             Catalog selected = selectTables(selectKeyspaces(snapshot.catalog()));
             var restore = new RestoreRequest(snapshot.id(), adaptCatalog(selected));
             RestoreProgress progress =
@@ -159,9 +158,8 @@ public final class RestoreCommand extends TransferCommand {
         return describeSnapshot(SnapshotManifest.read(file), new DiskFileSystem(), minTaskCount);
     }
 
-    private Snapshot readSnapshot(BucketLocation bucket, ClusterStatus status, int minTaskCount, PrintWriter output)
-            throws IOException {
-        requireBucketSupport(status);
+    private Snapshot readSnapshot(BucketLocation bucket, int minTaskCount, PrintWriter output) throws IOException {
+
         var repository = new BucketRepository(bucket);
         long number = snapshotNumber != null
                 ? snapshotNumber

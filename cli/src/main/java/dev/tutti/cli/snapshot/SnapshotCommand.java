@@ -139,7 +139,7 @@ public final class SnapshotCommand extends TransferCommand {
 
     private SnapshotManifest saveToBucket(Job job, BucketLocation bucket, SnapshotRetention retention)
             throws IOException, InterruptedException {
-        requireBucketSupport(job.status());
+
         SnapshotManifest manifest = createManifest(job);
         var subject =
                 new BucketIndex.Subject(job.source().clusterId(), manifest.keyspaceNames(), manifest.savesRoles());

@@ -2,12 +2,10 @@ package dev.tutti.cli.snapshot;
 
 import dev.tutti.cli.admin.AdminCommand;
 import dev.tutti.cli.support.CommandException;
-import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Catalog;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Keyspace;
 import dev.tutti.server.api.ClusterStatus;
 import dev.tutti.server.api.MemberStatus;
-import dev.tutti.server.backup.BucketLease;
 import java.util.Comparator;
 import java.util.List;
 import picocli.CommandLine.Mixin;
@@ -20,12 +18,6 @@ abstract class TransferCommand extends AdminCommand {
 
     @Option(names = "--keyspace", split = ",", paramLabel = "NAME", description = "Only these keyspaces.")
     List<String> keyspaceNames = List.of();
-
-    static void requireBucketSupport(ClusterStatus status) {
-        if (!ClusterFeature.BUCKET_SNAPSHOTS.isEnabledAt(status.protocolVersion())) {
-            throw new CommandException(BucketLease.FEATURE_ERROR);
-        }
-    }
 
     final Catalog selectKeyspaces(Catalog catalog) {
         List<String> knownNames =

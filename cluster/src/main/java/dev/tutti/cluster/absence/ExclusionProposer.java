@@ -9,7 +9,6 @@ import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.cluster.metadata.QuorumPolicy;
 import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.cluster.paxos.Proposer;
-import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.core.runtime.RpcMethod;
 import java.util.ArrayList;
@@ -92,8 +91,7 @@ public final class ExclusionProposer {
 
     /** A restarted replica needs other acceptors to confirm the exclusion. Three nodes with one down lack them. */
     private boolean canUseExclusion(ClusterMetadata metadata) {
-        return metadata.isEnabled(ClusterFeature.REPLICA_EXCLUSION)
-                && proposer.hasLiveMajority(metadata)
+        return proposer.hasLiveMajority(metadata)
                 && streamLiveIds(metadata).count()
                         > QuorumPolicy.getIntersectionCount(
                                 metadata.getAcceptorIds().size());

@@ -64,7 +64,7 @@ final class AdmissionProtocol {
     static final RpcMethod<AdmissionRequest, AdmissionResponse> ADMIT =
             new RpcMethod<>("cluster.admit", AdmissionRequest.class, AdmissionResponse.class);
 
-    /** Unknown to a seed without {@link RemovalGuard#proposeReplacement}, which would admit any replacement. */
+    /** Has the same handler as {@link #ADMIT}. A replacement of protocol version 5 calls it. */
     static final RpcMethod<AdmissionRequest, AdmissionResponse> ADMIT_REPLACEMENT =
             new RpcMethod<>("cluster.admitReplacement", AdmissionRequest.class, AdmissionResponse.class);
 

@@ -8,7 +8,6 @@ import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.cluster.metadata.QuorumPolicy;
 import dev.tutti.cluster.metadata.ReplicaSet;
-import dev.tutti.cluster.version.ClusterFeature;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -99,16 +98,14 @@ record HolderSurvey(int nodeId, boolean isReplacement, Map<Integer, List<HeldRan
             return Holding.LOST;
         }
         boolean mayBeRebuilding =
-                MemberHistory.of(metadata).mayBeRebuilding(peer, replicas) && !hasReportedRebuilt(metadata, peer);
+                MemberHistory.of(metadata).mayBeRebuilding(peer, replicas) && !hasReportedRebuilt(peer);
         return reported.held().get(range) || (isReplacement && !mayBeRebuilding) ? Holding.HELD : Holding.UNKNOWN;
     }
 
     /** The peer's answer stands for the entry in the metadata, which a power loss may have kept from being decided. */
-    private boolean hasReportedRebuilt(ClusterMetadata metadata, NodeInfo peer) {
+    private boolean hasReportedRebuilt(NodeInfo peer) {
         List<HeldRanges> reports = reportsByNodeId.getOrDefault(peer.id(), List.of());
-        return metadata.isEnabled(ClusterFeature.MEMBER_HISTORY)
-                && !reports.isEmpty()
-                && HeldRanges.areRebuilt(reports);
+        return !reports.isEmpty() && HeldRanges.areRebuilt(reports);
     }
 
     /** A report from before the peer's admission to a range describes another disk or an earlier membership. */

@@ -7,7 +7,6 @@ import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.MemberHistory;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.paxos.Proposer;
-import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.runtime.Futures;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +32,7 @@ public record MemberReporter(
     private CompletableFuture<List<RingChange>> listReports() {
         ClusterMetadata metadata = context.getMetadata();
         NodeInfo node = metadata.getNode(context.localNodeId());
-        if (node == null || !metadata.isEnabled(ClusterFeature.MEMBER_HISTORY)) {
+        if (node == null) {
             return CompletableFuture.completedFuture(List.of());
         }
         MemberHistory history = MemberHistory.of(metadata);

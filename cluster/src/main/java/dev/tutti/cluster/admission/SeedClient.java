@@ -178,8 +178,8 @@ public final class SeedClient {
         }
         String seed = otherSeeds.get(seedIndex);
         long timeoutNanos = settings.toNanos(AdmissionProtocol.ADMISSION_TIMEOUT_INTERVALS);
-        var method = request.isReplacement() ? AdmissionProtocol.ADMIT_REPLACEMENT : AdmissionProtocol.ADMIT;
-        return rpc.call(Endpoint.ofControl(seed), method, request, timeoutNanos)
+
+        return rpc.call(Endpoint.ofControl(seed), AdmissionProtocol.ADMIT, request, timeoutNanos)
                 .thenApply(response -> {
                     lastAnswerNanos = loop.getClock().getMonotonicNanos();
                     return checkSnapshot(response);
@@ -204,9 +204,7 @@ public final class SeedClient {
 
     /** Returns the end of the message about a seed that has not answered. */
     private String describeRemedy() {
-        if (request.isReplacement()) {
-            return "; during an upgrade, a replacement needs an upgraded member in --seeds";
-        }
+
         return isNewNode() ? "; for a new cluster, start all seeds and run `tutti found`" : "";
     }
 

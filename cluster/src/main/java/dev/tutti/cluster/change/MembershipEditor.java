@@ -15,7 +15,6 @@ import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.cluster.metadata.RangeTable;
 import dev.tutti.cluster.metadata.ReplicaSet;
-import dev.tutti.cluster.version.ClusterFeature;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -55,17 +54,12 @@ record MembershipEditor(MetadataBuilder builder) {
     }
 
     private void setHistory(MemberHistory history) {
-        require(
-                builder.isEnabled(ClusterFeature.MEMBER_HISTORY),
-                INVALID,
-                "a member runs an earlier release; finish the upgrade first");
+
         builder.history = history;
     }
 
     private void recordDeadDisk(NodeInfo node) {
-        if (!builder.isEnabled(ClusterFeature.MEMBER_HISTORY)) {
-            return;
-        }
+
         builder.history = builder.history.withDeadDisk(node.diskId());
         for (KeyspaceMetadata keyspace : builder.keyspaces.values()) {
             if (keyspace.replicaSets().streamValues().anyMatch(replicas -> isLastReplica(node, replicas))) {
@@ -220,10 +214,7 @@ record MembershipEditor(MetadataBuilder builder) {
         if (node.state() != NodeState.REMOVING) {
             require(builder.isDown(node), INVALID, describe(node) + " is not down; use decommission");
             requireEnoughNodesWithout(node);
-            require(
-                    !acceptsDataLoss || builder.isEnabled(ClusterFeature.MEMBER_HISTORY),
-                    INVALID,
-                    "remove-node cannot use --accept-data-loss while a member runs an earlier release; finish the upgrade, or replace the node");
+
             builder.keyspaces.values().forEach(keyspace -> requireSourcesWithout(node, keyspace, acceptsDataLoss));
             recordDeadDisk(node);
             builder.nodes.put(node.id(), node.withState(NodeState.REMOVING));
@@ -284,10 +275,7 @@ record MembershipEditor(MetadataBuilder builder) {
     }
 
     private void excludeNodes(List<Integer> nodeIds, List<Integer> unreadyNodeIds) {
-        require(
-                builder.isEnabled(ClusterFeature.REPLICA_EXCLUSION),
-                INVALID,
-                "a member runs an earlier release; finish the upgrade first");
+
         IntPredicate isDown = nodeId -> builder.isDown(builder.requireNode(nodeId));
         builder.keyspaces.replaceAll((_, keyspace) -> keyspace.withReplicaSets(keyspace.replicaSets()
                 .map(replicas -> replicas.withExcluded(

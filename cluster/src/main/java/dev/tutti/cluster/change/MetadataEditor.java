@@ -13,7 +13,6 @@ import dev.tutti.cluster.metadata.StatementRecord;
 import dev.tutti.cluster.metadata.Topology;
 import dev.tutti.cluster.placement.AcceptorSelector;
 import dev.tutti.cluster.placement.RingPlanner;
-import dev.tutti.cluster.version.ClusterFeature;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -109,12 +108,7 @@ public final class MetadataEditor {
                 new MetadataEditor(base, entry.epoch(), entry.wallMicros(), entry.clusterMicros(), entry.downNodeIds());
         entry.changes().forEach(editor::applyChange);
         new RingReconciler(editor.builder).reconcile(plannedRing);
-        if (!base.getNodes().isEmpty()
-                && !base.isEnabled(ClusterFeature.STATEMENT_ORDERING)
-                && ClusterFeature.STATEMENT_ORDERING.isEnabledAt(
-                        NodeInfo.findCommonProtocolVersion(editor.builder.nodes.values()))) {
-            StatementRecordEditor.addUpgradeFloor(editor.builder);
-        }
+
         return new ClusterMetadata(editor.builder.toSnapshot());
     }
 
@@ -123,13 +117,12 @@ public final class MetadataEditor {
     }
 
     /**
-     * Applies and returns the change that records a statement, if it succeeded and all members know that change.
+     * Applies and returns the change that records a statement, if it succeeded .
      *
      * @param rejection of the statement's own change, or null if that has just been applied
      */
     public Optional<RecordStatement> recordStatement(StatementOrder order, @Nullable ChangeFailedException rejection) {
-        Optional<RecordStatement> change = order.createChange(builder.statementRecords, rejection)
-                .filter(_ -> builder.isEnabled(ClusterFeature.STATEMENT_ORDERING));
+        Optional<RecordStatement> change = order.createChange(builder.statementRecords, rejection);
         change.ifPresent(this::applyChange);
         return change;
     }

@@ -1,7 +1,6 @@
 package dev.tutti.cluster.change;
 
 import dev.tutti.cluster.metadata.BatchRetention;
-import dev.tutti.cluster.version.ClusterFeature;
 import java.util.List;
 
 /**
@@ -13,10 +12,7 @@ public record RetainBatches(String snapshotId, long durationMicros) implements M
     private static final int MAX_RETENTION_COUNT = 64;
 
     void applyTo(MetadataBuilder builder) {
-        MetadataBuilder.require(
-                builder.isEnabled(ClusterFeature.LOGGED_BATCHES),
-                ChangeFailedException.Reason.INVALID,
-                "logged batches need every node to run this release");
+
         List<BatchRetention> retentions = builder.batchRetentions;
         retentions.removeIf(retention ->
                 retention.snapshotId().equals(snapshotId) || retention.expiryMicros() < builder.confirmedMicros);

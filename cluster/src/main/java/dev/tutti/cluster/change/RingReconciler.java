@@ -7,7 +7,6 @@ import dev.tutti.cluster.metadata.RangeTable;
 import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.cluster.placement.AcceptorSelector;
 import dev.tutti.cluster.placement.RingPlanner;
-import dev.tutti.cluster.version.ClusterFeature;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -97,8 +96,7 @@ record RingReconciler(MetadataBuilder builder) {
 
     /** A node whose join is running is a learner in a new keyspace too, so that it can still die or be cancelled. */
     private ReplicaSet placeNewRange(KeyspaceMetadata keyspace, int[] settled, int[] target) {
-        boolean hasLearners = builder.isEnabled(ClusterFeature.LEARNERS)
-                && settled.length == keyspace.replication().factor()
+        boolean hasLearners = settled.length == keyspace.replication().factor()
                 && Arrays.stream(settled).allMatch(nodeId -> hasState(nodeId, NodeState.NORMAL))
                 && Arrays.stream(target).anyMatch(nodeId -> hasState(nodeId, NodeState.JOINING));
         int[] current = hasLearners ? settled : target;
@@ -121,10 +119,7 @@ record RingReconciler(MetadataBuilder builder) {
                 || builder.base.schema().keyspaces().stream()
                         .anyMatch(previous -> previous.id() == keyspace.id()
                                 && previous.replication().factor() <= currentCount);
-        return builder.isEnabled(ClusterFeature.LEARNERS)
-                && hadEnoughReplicas
-                && target.length >= factor
-                && (currentCount > 1 || factor == 1);
+        return hadEnoughReplicas && target.length >= factor && (currentCount > 1 || factor == 1);
     }
 
     /** A list that is only reordered waits for the last move, so that a cancellation restores the tokens. */

@@ -96,7 +96,7 @@ public sealed interface SchemaChange extends MetadataChange
             Map<String, TuningValue> tuningValues)
             implements SchemaChange {
         public AlterTableOptions {
-            // Protocol version 4 lacks this component.
+            // A stored vote of an earlier release lacks this component.
             tuningValues = Objects.requireNonNullElse(tuningValues, Map.of());
         }
 

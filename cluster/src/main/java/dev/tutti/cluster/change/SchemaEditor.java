@@ -22,11 +22,9 @@ import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.metadata.TableMetadata.ColumnDrop;
 import dev.tutti.cluster.metadata.TableOptions;
 import dev.tutti.cluster.metadata.Truncation;
-import dev.tutti.cluster.version.ClusterFeature;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -120,21 +118,14 @@ record SchemaEditor(MetadataBuilder builder) {
                 INVALID,
                 "table " + name + " has no partition key");
         UUID uuid = builder.identity.computeTableUuid(builder.nextTableId);
-        TableOptions options =
-                keepsDetails() ? creation.options() : creation.options().withTuningValues(Map.of());
+        TableOptions options = creation.options();
         putEmptyTable(uuid, keyspace.id(), name, List.copyOf(columns), List.of(), List.of(), options);
-        if (builder.isEnabled(ClusterFeature.STATEMENT_ORDERING)
-                && RestoreState.parseComment(creation.options().comment()).isIncomplete()) {
+        if (RestoreState.parseComment(creation.options().comment()).isIncomplete()) {
             // The rows of a restore have no statement, and are later than any TRUNCATE or DROP that was sent before it.
             var rows = new StatementRecord(
                     ChangeScope.createRowsPath(keyspace.name(), name), false, 0, builder.wallMicros);
             StatementRecordEditor.addRecords(builder, List.of(rows));
         }
-    }
-
-    /** A node of an earlier release would discard the details, and so compute another epoch. */
-    private boolean keepsDetails() {
-        return builder.isEnabled(ClusterFeature.SCHEMA_DETAILS);
     }
 
     private void truncateTable(SchemaChange.TruncateTable truncation) {
@@ -211,21 +202,7 @@ record SchemaEditor(MetadataBuilder builder) {
         var types = new TypeEditor(builder, keyspaceId);
         for (ColumnDefinition column : definitions) {
             types.checkReferences(column.type(), column.kind().isPrimaryKey());
-            if (ColumnTypeNames.isNonFrozenList(column.type())
-                    || ColumnTypeNames.findNonFrozenUserType(column.type()).isPresent()) {
-                requireFeature(ClusterFeature.NON_FROZEN_COLUMNS, column);
-            } else if (ColumnTypeNames.isCounter(column.type())) {
-                requireFeature(ClusterFeature.COUNTERS, column);
-            }
         }
-    }
-
-    private void requireFeature(ClusterFeature feature, ColumnDefinition column) {
-        require(
-                builder.isEnabled(feature),
-                INVALID,
-                "column " + column.name() + " cannot have type " + column.type()
-                        + " until every node has been upgraded");
     }
 
     private static void appendColumn(List<ColumnMetadata> columns, int droppedCount, ColumnDefinition definition) {
@@ -258,7 +235,7 @@ record SchemaEditor(MetadataBuilder builder) {
                                 builder.wallMicros,
                                 table.findDrop(name).map(ColumnDrop::wallMicros).orElse(Long.MIN_VALUE)),
                         builder.confirmedMicros,
-                        keepsDetails() ? column : null));
+                        column));
             }
         }
         List<ColumnMetadata> columns = table.columns().stream()
@@ -277,9 +254,7 @@ record SchemaEditor(MetadataBuilder builder) {
     private void alterOptions(SchemaChange.AlterTableOptions alteration) {
         TableMetadata table = requireTable(alteration.keyspace(), alteration.table());
         var tuningValues = new HashMap<>(table.options().tuningValues());
-        if (keepsDetails()) {
-            tuningValues.putAll(alteration.tuningValues());
-        }
+        tuningValues.putAll(alteration.tuningValues());
         var options = new TableOptions(
                 requireNonNullElse(alteration.gcGraceSeconds(), table.options().gcGraceSeconds()),
                 requireNonNullElse(
@@ -338,11 +313,8 @@ record SchemaEditor(MetadataBuilder builder) {
             List<ColumnDrop> drops,
             TableOptions options) {
         checkCounters(columns, options);
-        GracePolicy policy = table.gracePolicy()
-                .withGrace(
-                        computeGraceMicros(columns, options),
-                        builder.confirmedMicros,
-                        builder.isEnabled(ClusterFeature.LOGGED_BATCHES));
+        GracePolicy policy =
+                table.gracePolicy().withGrace(computeGraceMicros(columns, options), builder.confirmedMicros);
         putTable(table, columns, droppedIds, drops, options, policy);
     }
 

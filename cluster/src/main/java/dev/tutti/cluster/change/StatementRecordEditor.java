@@ -7,15 +7,11 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** Maintains the builder's {@link StatementRecord}s. */
 final class StatementRecordEditor {
     static final int MAX_RECORD_COUNT = 4096;
-
-    /** A statement that is older may have been overtaken. It equals the limit on a statement's delay during an upgrade. */
-    private static final long UPGRADE_TOLERANCE_MICROS = TimeUnit.MILLISECONDS.toMicros(1_900);
 
     private record Key(List<String> path, boolean isRemoval) {}
 
@@ -49,13 +45,6 @@ final class StatementRecordEditor {
         }
         retained.addAll(0, floorsByIsRemoval.values());
         builder.statementRecords = List.copyOf(retained);
-    }
-
-    /** Stands for the statements that were applied without a record, before the epoch that completes an upgrade. */
-    static void addUpgradeFloor(MetadataBuilder builder) {
-        addRecords(
-                builder,
-                List.of(new StatementRecord(List.of(), false, 0, builder.wallMicros - UPGRADE_TOLERANCE_MICROS)));
     }
 
     /** Lowers the timestamps that were recorded while all clocks were ahead, and returns whether there was one. */

@@ -28,7 +28,7 @@ final class GossipProtocol {
         }
     }
 
-    /** @param heldStepMicros the step of the wall clock that wallMicros leaves out; 0 from protocol version 4 */
+    /** @param heldStepMicros the step of the wall clock that wallMicros leaves out */
     record Ack(
             long epoch,
             long wallMicros,

@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The epoch that this node could not store, and before which it has promised to serve no statement; 0 if there is none. It is
- * kept in the name of an empty file, which needs no free block, and in the marker, which protocol version 4 uses alone. See
+ * kept in the name of an empty file, which needs no free block, and in the marker. See
  * journal/bugs/disk-faults/full-node-forgets-truncate.md. Confined to the control loop, but for {@link #getEpoch}.
  */
 public final class RefusalRecord {

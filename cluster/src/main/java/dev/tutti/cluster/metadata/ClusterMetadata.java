@@ -43,9 +43,7 @@ public final class ClusterMetadata {
                 getNodes(), NodeInfo::id, new NodeInfo[snapshot.topology().nextNodeId()]);
         keyspacesById = indexById(getKeyspaces(), KeyspaceMetadata::id, new KeyspaceMetadata[schema.nextKeyspaceId()]);
         tablesById = indexById(getTables(), TableMetadata::id, new TableMetadata[schema.nextTableId()]);
-        List<TableMetadata> internalTables = ClusterFeature.LIGHTWEIGHT_TRANSACTIONS.isEnabledAt(protocolVersion)
-                ? InternalTable.deriveTables(snapshot.identity(), schema)
-                : List.of();
+        List<TableMetadata> internalTables = InternalTable.deriveTables(snapshot.identity(), schema);
         internalTables.forEach(table -> internalTablesById.put(table.id(), table));
         storedTables =
                 Stream.concat(getTables().stream(), internalTables.stream()).toList();

@@ -41,8 +41,4 @@ public final class ColumnTypeNames {
     public static boolean isCounter(String cqlType) {
         return cqlType.equals("counter");
     }
-
-    public static boolean isNonFrozenList(String cqlType) {
-        return cqlType.startsWith("list<");
-    }
 }

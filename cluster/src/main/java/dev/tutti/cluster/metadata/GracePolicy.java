@@ -63,16 +63,14 @@ public record GracePolicy(long graceMicros, long creationMicros, long timestampF
 
     /**
      * Changes the grace period at wall time nowMicros. What was refused then stays refused.
-     *
-     * @param mayHaveBatches whether a logged batch may be unfinished. A lower period then applies only after its whole
-     *     length, as for a new table: a replay may start in the first half, and has the second half to finish
+     * A logged batch may be unfinished, so a lower period applies only after its whole
+     * length, as for a new table: a replay may start in the first half, and has the second half to finish
      */
-    public GracePolicy withGrace(long newGraceMicros, long nowMicros, boolean mayHaveBatches) {
+    public GracePolicy withGrace(long newGraceMicros, long nowMicros) {
         if (newGraceMicros == graceMicros) {
             return this;
         }
-        long newPauseEndMicros =
-                mayHaveBatches && newGraceMicros < graceMicros ? nowMicros + newGraceMicros : pauseEndMicros;
+        long newPauseEndMicros = newGraceMicros < graceMicros ? nowMicros + newGraceMicros : pauseEndMicros;
         return new GracePolicy(newGraceMicros, creationMicros, getRefusalHorizonMicros(nowMicros), newPauseEndMicros);
     }
 

@@ -3,7 +3,6 @@ package dev.tutti.cluster.paxos;
 import dev.tutti.cluster.OverrideReport;
 import dev.tutti.cluster.change.ChangeFailedException;
 import dev.tutti.cluster.change.MetadataEditor;
-import dev.tutti.cluster.log.DataLossRecorder;
 import dev.tutti.cluster.log.EpochBroadcaster;
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.metadata.AcceptedDataLoss;
@@ -11,7 +10,6 @@ import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.paxos.PaxosProtocol.VoteResponse;
-import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.bytes.Cbor;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -24,8 +22,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs {@code tutti recover-metadata}: starts an epoch with live acceptors, without Paxos. Confined to the control loop. */
-public record MetadataRecovery(
-        MemberContext context, EpochBroadcaster broadcaster, SoleAcceptorGuard guard, DataLossRecorder dataLosses) {
+public record MetadataRecovery(MemberContext context, EpochBroadcaster broadcaster, SoleAcceptorGuard guard) {
     private static final Logger LOGGER = LoggerFactory.getLogger(MetadataRecovery.class);
 
     /** A forced epoch skips this many, to outrank any that only the lost nodes knew. */
@@ -58,18 +55,11 @@ public record MetadataRecovery(
 
     /** The forced epoch itself records the loss, since the next may select a full node as an acceptor and be the last. */
     private CompletableFuture<ClusterMetadata> forceEpoch(ClusterMetadata base, AcceptedDataLoss loss) {
-        boolean canRecord = base.isEnabled(ClusterFeature.MEMBER_HISTORY);
-        CompletableFuture<?> localRecord = canRecord
-                ? CompletableFuture.completedFuture(null)
-                : dataLosses.recordLoss(loss.command(), loss.address(), loss.affectedData());
+
         // The node id keeps two simultaneous recoveries from producing equal epochs.
         long epoch = base.getEpoch() + RECOVERY_EPOCH_GAP * context.localNodeId();
         ClusterMetadata recovered = MetadataEditor.recover(
-                base,
-                epoch,
-                context.liveness().getDownNodeIds(),
-                context.localNodeId(),
-                canRecord ? List.of(loss) : List.of());
+                base, epoch, context.liveness().getDownNodeIds(), context.localNodeId(), List.of(loss));
         LOGGER.warn("forcing epoch {} with acceptors {}", epoch, recovered.getAcceptorIds());
         // The lost members will never answer a node that becomes the sole acceptor.
         guard.trustEpoch();
@@ -77,7 +67,7 @@ public record MetadataRecovery(
         return context.log()
                 .waitUntilPublished()
                 .thenCompose(_ -> broadcaster.broadcast(epoch))
-                .thenCombine(localRecord, (_, _) -> recovered);
+                .thenApply(_ -> recovered);
     }
 
     private String describeAffectedData(ClusterMetadata base) {

@@ -4,7 +4,6 @@ import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.cluster.metadata.QuorumPolicy;
 import dev.tutti.cluster.metadata.Topology;
-import dev.tutti.cluster.version.ClusterFeature;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -25,9 +24,6 @@ public final class AcceptorSelector {
     private final List<Integer> incumbentIds;
     private final Predicate<NodeInfo> isDown;
 
-    /** The nodes that are selected only to reach three acceptors, because their join may still fail. */
-    private final Predicate<NodeInfo> isJoining;
-
     /** The nodes that would add to the majority without adding a vote. */
     private final Predicate<NodeInfo> isDownNonIncumbent;
 
@@ -38,13 +34,11 @@ public final class AcceptorSelector {
     public AcceptorSelector(Topology previous, Predicate<NodeInfo> isDown) {
         this.isDown = isDown;
         incumbentIds = previous.acceptorIds();
-        boolean isStable =
-                ClusterFeature.STABLE_ACCEPTORS.isEnabledAt(NodeInfo.findCommonProtocolVersion(previous.nodes()));
+
         // A cluster that grows to three nodes must not wait for the end of an outage to get three acceptors.
         boolean hadThreeNodes = filterPlaceable(previous.nodes()).size() >= SMALL_COUNT;
-        isJoining = node -> isStable && node.state() == NodeState.JOINING;
-        isDownNonIncumbent =
-                node -> isStable && hadThreeNodes && isDown.test(node) && !incumbentIds.contains(node.id());
+
+        isDownNonIncumbent = node -> hadThreeNodes && isDown.test(node) && !incumbentIds.contains(node.id());
     }
 
     /** Returns node ids in ascending order. */
@@ -72,6 +66,11 @@ public final class AcceptorSelector {
         return candidates.size() < SMALL_COUNT && listSortedIds(candidates).contains(localNodeId)
                 ? List.of(localNodeId)
                 : listSortedIds(selectAmong(candidates));
+    }
+
+    /** Such a node is selected only to reach three acceptors, because its join may still fail. */
+    private static boolean isJoining(NodeInfo node) {
+        return node.state() == NodeState.JOINING;
     }
 
     private static List<NodeInfo> filterPlaceable(Collection<NodeInfo> nodes) {
@@ -128,7 +127,7 @@ public final class AcceptorSelector {
 
     private List<NodeInfo> selectAmong(List<NodeInfo> candidates) {
         var rackCounts = new HashMap<String, Integer>();
-        Comparator<NodeInfo> preference = Comparator.<NodeInfo, Boolean>comparing(isJoining::test)
+        Comparator<NodeInfo> preference = Comparator.<NodeInfo, Boolean>comparing(AcceptorSelector::isJoining)
                 .thenComparingInt(node -> rackCounts.getOrDefault(node.rack(), 0))
                 .thenComparing(isDown::test)
                 .thenComparing(node -> !incumbentIds.contains(node.id()))
@@ -143,7 +142,7 @@ public final class AcceptorSelector {
         }
         boolean onlyThreeSurviveRackLoss =
                 rackCounts.size() >= SMALL_COUNT && Collections.max(rackCounts.values()) > PREFERRED_COUNT / 2;
-        if (selected.size() == PREFERRED_COUNT && !onlyThreeSurviveRackLoss && !isJoining.test(selected.getLast())) {
+        if (selected.size() == PREFERRED_COUNT && !onlyThreeSurviveRackLoss && !isJoining(selected.getLast())) {
             return selected;
         }
         return selected.subList(0, selected.size() >= SMALL_COUNT ? SMALL_COUNT : 1);

@@ -27,7 +27,6 @@ import dev.tutti.cluster.schema.SchemaChangeOutcome.Rejected;
 import dev.tutti.cluster.schema.SchemaChangeOutcome.Unavailable;
 import dev.tutti.cluster.schema.SchemaChangeOutcome.Unchanged;
 import dev.tutti.cluster.schema.SchemaChangeOutcome.Unknown;
-import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.runtime.Futures;
 import java.util.List;
 import java.util.Objects;
@@ -213,15 +212,6 @@ public final class SchemaChangeCoordinator implements SchemaChangeService {
                                 + TimeUnit.MICROSECONDS.toMillis(timestampMicros - nowMicros)
                                 + " ms ahead of this node's clock, which exceeds cql.max_timestamp_lead. Correct the"
                                 + " client's clock; timestamps are microseconds since the Unix epoch");
-            }
-            boolean mayBeOvertaken = wasDelayedAtStart
-                    || !latest.getSchemaVersion().equals(planned.getSchemaVersion())
-                    || !latest.getRoles().equals(planned.getRoles());
-            if (!latest.isEnabled(ClusterFeature.STATEMENT_ORDERING) && mayBeOvertaken && isDelayed()) {
-                throw new ChangeFailedException(
-                        Reason.UNSAFE,
-                        "the change was not applied: it was delayed, or the client's clock is behind. Until all nodes are"
-                                + " upgraded, it could undo a later change unnoticed. Repeat the statement");
             }
         }
 

@@ -13,7 +13,6 @@ import dev.tutti.core.runtime.RpcMethod;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -27,22 +26,18 @@ import org.jspecify.annotations.Nullable;
  * from this node's {@link WriteGate}s. Confined to the control loop, but for {@link #addGate} and {@link #createCoordinatorTimestamps}.
  */
 final class WriteSurvey {
-    /** By how much a member of protocol version 4 rounds the arrival of its last write up. */
-    private static final double IDLE_TIME_RESOLUTION_INTERVALS = 0.05;
 
-    /** @param absentAddresses of the members that are not asked; null from protocol version 4 */
-    record Query(
-            UUID clusterId, ChangeIntent intent, @Nullable List<String> absentAddresses)
-            implements MemberContext.Request {}
+    /** @param absentAddresses of the members that are not asked */
+    record Query(UUID clusterId, ChangeIntent intent, List<String> absentAddresses) implements MemberContext.Request {}
 
     /**
-     * @param idleNanos the age of the last write, which is all that protocol version 4 sends and reads
+     * @param idleNanos the age of the last write. Protocol version 5 requires it, and does not read it
      * @param maxTimestampMicros of the writes that the intent would invalidate and did not delay, and of all writes that the absent members have sent, or {@link Long#MIN_VALUE}
      * @param gapAgeNanos the timestamps of the writes that are older than this are unknown; null if all are known. It is no wall time, since a node that has just started may not know that its clock is wrong.
      */
     record Report(
             long idleNanos,
-            @Nullable Long maxTimestampMicros,
+            long maxTimestampMicros,
             @Nullable Long gapAgeNanos) {}
 
     /** The writes before a restart of this node or the departure of another, to the tables below nextTableId. */
@@ -137,7 +132,7 @@ final class WriteSurvey {
         Long publishedMicros = maxTimestampsByIntent.get(intent);
         // A member with a full disk has not published the intent, and refuses writes instead.
         long maxMicros = publishedMicros == null ? findMaxTimestamp(intent) : publishedMicros;
-        for (String address : Objects.requireNonNullElse(query.absentAddresses(), List.<String>of())) {
+        for (String address : query.absentAddresses()) {
             for (CoordinatorTimestamps timestamps : replicaTimestamps) {
                 maxMicros = Math.max(maxMicros, timestamps.getMaxMicros(address));
             }
@@ -169,11 +164,11 @@ final class WriteSurvey {
             List<String> absentAddresses,
             long maxMicros,
             long maxLeadMicros) {
-        long startMicros = clock.getWallMicros();
+
         var query = new Query(context.getClusterId(), intent, absentAddresses);
         return Futures.collect(members.stream()
-                .map(member -> queryMember(member, query)
-                        .thenAccept(report -> checkReport(report, startMicros, maxMicros, maxLeadMicros)))
+                .map(member ->
+                        queryMember(member, query).thenAccept(report -> checkReport(report, maxMicros, maxLeadMicros)))
                 .toList());
     }
 
@@ -188,12 +183,8 @@ final class WriteSurvey {
                         "the request to " + member.address() + " failed or timed out")));
     }
 
-    private void checkReport(Report report, long startMicros, long maxMicros, long maxLeadMicros) {
-        long writeMicros = report.maxTimestampMicros() != null
-                ? report.maxTimestampMicros()
-                : startMicros
-                        - TimeUnit.NANOSECONDS.toMicros(report.idleNanos())
-                        - TimeUnit.NANOSECONDS.toMicros(context.toNanos(IDLE_TIME_RESOLUTION_INTERVALS));
+    private void checkReport(Report report, long maxMicros, long maxLeadMicros) {
+        long writeMicros = report.maxTimestampMicros();
         if (writeMicros > maxMicros) {
             throw new ChangeFailedException(
                     Reason.UNSAFE,

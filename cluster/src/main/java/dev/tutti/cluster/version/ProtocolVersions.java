@@ -6,7 +6,7 @@ package dev.tutti.cluster.version;
  */
 public record ProtocolVersions(int oldest, int newest) {
     /** The oldest is the compatibility floor: a cluster at an earlier version is stopped to be upgraded. */
-    public static final ProtocolVersions SUPPORTED = new ProtocolVersions(4, 5);
+    public static final ProtocolVersions SUPPORTED = new ProtocolVersions(5, 6);
 
     /** Returns the version of a member that was recorded with storedVersion, perhaps by a release below the floor. */
     public static int migrateStoredVersion(int storedVersion) {

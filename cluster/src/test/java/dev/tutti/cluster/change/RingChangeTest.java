@@ -20,7 +20,6 @@ import dev.tutti.cluster.metadata.MetadataCheckpoint;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.cluster.metadata.ReplicaSet;
-import dev.tutti.cluster.version.ProtocolVersions;
 import dev.tutti.core.bytes.Cbor;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -155,18 +154,6 @@ class RingChangeTest {
         ClusterMetadata raised = apply(learning, new SchemaChange.AlterKeyspace("music", createReplication(3)));
 
         assertThat(raised.countRanges(ReplicaSet::isJoint)).isEqualTo(16);
-    }
-
-    @Test
-    void hasNoLearnersWhileMemberRunsEarlierRelease() {
-        int version = ProtocolVersions.SUPPORTED.newest() - 1;
-        ClusterMetadata old =
-                MetadataEditor.found(stable.getIdentity(), new RingChange.Candidate("node1", "rack0", 8, 1, version));
-
-        ClusterMetadata moving = join(apply(old, createKeyspace("music", 1)), createCandidate(2, 0));
-
-        assertThat(moving.countRanges(ReplicaSet::isJoint)).isPositive();
-        assertThat(moving.countRanges(replicas -> replicas.movePhase() != null)).isZero();
     }
 
     private static ClusterMetadata reportFirstRange(ClusterMetadata metadata, int nodeId) {

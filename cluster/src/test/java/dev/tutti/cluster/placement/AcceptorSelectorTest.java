@@ -7,7 +7,6 @@ import dev.tutti.cluster.change.MetadataEditor;
 import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.Topology;
-import dev.tutti.cluster.version.ProtocolVersions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -54,7 +53,7 @@ class AcceptorSelectorTest {
     @ParameterizedTest
     @CsvSource({"1, 3", "2, 3", "3, 3", "4, 3", "5, 5"})
     void selectsJoinersOnlyToReachThreeAcceptors(int normalCount, int expectedCount) {
-        ClusterMetadata joining = startJoins(normalCount, ProtocolVersions.SUPPORTED.newest());
+        ClusterMetadata joining = startJoins(normalCount);
 
         assertThat(joining.getAcceptorIds()).hasSize(expectedCount);
         assertThat(joining.getAcceptorIds().stream().filter(nodeId -> nodeId > normalCount))
@@ -63,15 +62,9 @@ class AcceptorSelectorTest {
 
     @Test
     void selectsJoinersOnceTheyHaveFinished() {
-        ClusterMetadata joining = startJoins(3, ProtocolVersions.SUPPORTED.newest());
+        ClusterMetadata joining = startJoins(3);
 
         assertThat(TestMetadata.completeMoves(joining).getAcceptorIds()).hasSize(5);
-    }
-
-    /** All members must derive the same acceptors from an entry. */
-    @Test
-    void selectsJoinersAsProtocolVersion4DoesUntilTheUpgradeEnds() {
-        assertThat(startJoins(3, 4).getAcceptorIds()).hasSize(5);
     }
 
     @ParameterizedTest
@@ -94,10 +87,9 @@ class AcceptorSelectorTest {
     }
 
     /** Adds three nodes to a cluster of normalCount nodes with a keyspace. */
-    private static ClusterMetadata startJoins(int normalCount, int protocolVersion) {
+    private static ClusterMetadata startJoins(int normalCount) {
         ClusterMetadata metadata = TestMetadata.apply(
-                TestMetadata.createCluster(16, new int[] {normalCount}, protocolVersion),
-                TestMetadata.createKeyspace("music", 3));
+                TestMetadata.createCluster(16, new int[] {normalCount}), TestMetadata.createKeyspace("music", 3));
         return TestMetadata.join(
                 metadata,
                 IntStream.rangeClosed(normalCount + 1, normalCount + 3)

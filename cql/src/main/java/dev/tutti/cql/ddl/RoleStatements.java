@@ -5,7 +5,6 @@ import dev.tutti.cluster.change.RoleChange;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.Credentials;
 import dev.tutti.cluster.metadata.Role;
-import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.cql.Authenticator;
 import dev.tutti.cql.execution.ColumnSpec;
@@ -74,13 +73,6 @@ public final class RoleStatements {
                                     CqlException.invalid("PRIORITY must be 'default', 'background' or 'foreground'"));
         }
 
-        /** A node of an earlier release could not decode a change with a priority. */
-        void checkEnabled(StatementAttempt attempt) {
-            if (priority != null && !attempt.getPlannedMetadata().isEnabled(ClusterFeature.REQUEST_PRIORITIES)) {
-                throw CqlException.invalid("A role cannot have a PRIORITY until every node has been upgraded");
-            }
-        }
-
         Credentials applyTo(Credentials current, Optional<String> newHash) {
             return new Credentials(
                     newHash.orElse(current.passwordHash()), Objects.requireNonNullElse(canLogIn, current.canLogIn()));
@@ -99,7 +91,7 @@ public final class RoleStatements {
         Reason ignoredReason = SchemaStatements.getIgnoredReason(statement);
         return attempt -> {
             checkSuperuser(attempt, "create roles");
-            options.checkEnabled(attempt);
+
             attempt.continueAfter(hashPassword(options, null), hash -> {
                 checkSuperuser(attempt, "create roles");
                 String stored = options.applyTo(Credentials.NONE, hash).encode();
@@ -132,7 +124,7 @@ public final class RoleStatements {
         Reason ignoredReason = SchemaStatements.getIgnoredReason(statement);
         return attempt -> {
             checkMayAlter(attempt, name, options);
-            options.checkEnabled(attempt);
+
             Role role = attempt.getPlannedMetadata().getRole(name);
             attempt.continueAfter(hashPassword(options, Credentials.of(role).passwordHash()), hash -> {
                 // The client's role may have been dropped, replaced or demoted during the hashing.

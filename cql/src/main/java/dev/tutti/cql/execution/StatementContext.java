@@ -1,7 +1,6 @@
 package dev.tutti.cql.execution;
 
 import dev.tutti.cluster.schema.WriteGate;
-import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.runtime.Clock;
 import dev.tutti.core.runtime.Futures;
@@ -62,10 +61,7 @@ public final class StatementContext {
     /** Traces the request from here on. Reserve {@link TraceRecorder#MAX_BYTES} first. */
     public void startTrace(int opcode, String clientAddress) {
         CqlShard shard = session.getShard();
-        if (!shard.getCluster().getMetadata().isEnabled(ClusterFeature.QUERY_TRACING)) {
-            addWarning("The request is not traced until every node has been upgraded");
-            return;
-        }
+
         Clock clock = shard.getLoop().getClock();
         trace = new TraceRecorder(
                 shard.getTraces(),

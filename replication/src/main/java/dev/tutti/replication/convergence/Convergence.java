@@ -2,7 +2,6 @@ package dev.tutti.replication.convergence;
 
 import dev.tutti.cluster.ClusterService;
 import dev.tutti.cluster.metadata.ClusterMetadata;
-import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.runtime.BackgroundScheduler;
 import dev.tutti.core.runtime.Endpoint;
@@ -147,7 +146,7 @@ public final class Convergence {
     /** Starts rounds. The future completes once the disk has been checked against the reachable observers. */
     public CompletableFuture<Void> start() {
         CompletableFuture<Void> startRecord = rollbacks.recordStart();
-        updateFileFormat();
+
         context.storageMaintenance().setRetentionPolicySource(purgeRules::createRetentionPolicy);
         context.storageHealth()
                 .setDamageListener(damage -> context.requireSuccessUnlessClosed(discarder.handleDamage(damage)));
@@ -178,12 +177,6 @@ public final class Convergence {
                 });
     }
 
-    private void updateFileFormat() {
-        if (context.getMetadata().isEnabled(ClusterFeature.COMPACT_FILES)) {
-            context.storageMaintenance().enableCompactFiles();
-        }
-    }
-
     /** Starts no further work, and persists nothing more. Call it before storage is closed. */
     public void stop() {
         isStopped = true;
@@ -203,7 +196,7 @@ public final class Convergence {
 
     /** Applies the shard's current metadata. Call it in the task that publishes the metadata to the request path. */
     public void onMetadataChanged() {
-        updateFileFormat();
+
         purgeRules.onMetadataChanged();
         rackObservers.onMetadataChanged();
         if (table.update(closedTimestampPublisher.getDurableClosedTimestamp(), store::restoreKeyspace) && !isStopped) {

@@ -38,10 +38,10 @@ public record ReplicaRead(
     /** The replica answers as for a matching hash if it has applied the writes of expectedRows. */
     public static final int HAS_EXPECTED_ROWS = 16;
 
-    /** Set in every message, because protocol version 4 reads the final {@link ReadCommand#lastKeyColumnId} only then. */
+    /** Set in every message, and ignored. */
     private static final int HAS_LAST_KEY_COLUMN = 32;
 
-    /** The response ends with the replica's incarnation. Earlier releases ignore the flag. */
+    /** The response ends with the replica's incarnation.  */
     public static final int REPORTS_INCARNATION = 64;
 
     /** The replica reads nothing if it expects its summary to prove that its copy is that of another replica. */
@@ -49,7 +49,7 @@ public record ReplicaRead(
 
     /**
      * With {@link #ACCEPTS_PROVISIONAL}: the consistency level is ONE, so a replica that can only read alone may answer. It is
-     * in a second byte of flags, which ends the message if it is not zero. Earlier releases ignore that byte.
+     * in a second byte of flags, which ends the message if it is not zero.
      */
     public static final int ACCEPTS_UNCONFIRMED = 256;
 

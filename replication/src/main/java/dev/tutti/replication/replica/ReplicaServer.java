@@ -3,7 +3,6 @@ package dev.tutti.replication.replica;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.schema.CoordinatorTimestamps;
 import dev.tutti.cluster.time.ClusterClock;
-import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.data.Mutation;
@@ -241,8 +240,7 @@ public final class ReplicaServer {
                     .writeVarLong(detail);
             result.writeTo(message);
             // A read takes any time for a confirmation of its own. Without one, it asks for a clock report.
-            boolean acceptsUncertainty = type != MessageType.READ_RESPONSE
-                    || !shard.metadata().get().isEnabled(ClusterFeature.CLOCK_REPORTS);
+            boolean acceptsUncertainty = type != MessageType.READ_RESPONSE;
             message.writeLong(
                     shard.cluster().getTimeService().getClusterClock().getReportedWallMicros(acceptsUncertainty));
             if (reportsIncarnation) {

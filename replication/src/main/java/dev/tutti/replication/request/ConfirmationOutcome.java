@@ -11,6 +11,6 @@ public enum ConfirmationOutcome {
     SECOND_REQUEST,
     /** The answers were compared in full, as a check of the proofs. */
     SAMPLED,
-    /** The range is moving or damaged, a data loss was accepted, an upgrade is running, or the read is one of a series. */
+    /** The range is moving or damaged, a data loss was accepted,  or the read is one of a series. */
     INELIGIBLE
 }

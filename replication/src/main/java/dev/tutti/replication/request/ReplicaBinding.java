@@ -1,13 +1,8 @@
 package dev.tutti.replication.request;
 
-import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.QuorumPolicy;
 import dev.tutti.cluster.metadata.TableMetadata;
-import dev.tutti.cluster.version.ClusterFeature;
-import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
-import dev.tutti.core.data.Tokens;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -35,24 +30,6 @@ public final class ReplicaBinding {
 
     /** A range watermark from before the first read. Every atom that arrives later is above it. */
     private long initialWatermark;
-
-    /**
-     * Returns the level of a bound read of key. A replica that reports no incarnation can lose a write unnoticed, so it must
-     * not answer alone. Above ONE, read repair gives every write that a read shows to another replica.
-     */
-    public static ConsistencyLevel chooseConsistency(
-            ConsistencyLevel requested, ClusterMetadata metadata, PartitionKey key) {
-        TableMetadata table = metadata.getTable(key.tableId());
-        if (requested != ConsistencyLevel.ONE || table == null) {
-            return requested;
-        }
-        int range = Tokens.getRange(key.token(), metadata.getRangeCount());
-        boolean reportsAllIncarnations = Arrays.stream(
-                        metadata.getReplicaSet(table.keyspaceId(), range).members())
-                .allMatch(nodeId -> ClusterFeature.READ_INCARNATIONS.isEnabledAt(
-                        metadata.requireNode(nodeId).protocolVersion()));
-        return reportsAllIncarnations ? requested : requested.raiseToMajority(metadata, key);
-    }
 
     public boolean hasReplicas() {
         return replicaMask != 0;
@@ -88,7 +65,7 @@ public final class ReplicaBinding {
         return new QuorumPolicy(new QuorumPolicy.Group(replicaMask, Integer.bitCount(replicaMask)));
     }
 
-    /** Records what a replica reports with its answer. A node that runs an earlier release reports nothing. */
+    /** Records what a replica reports with its answer.  */
     public void recordIncarnation(int slot, long incarnation) {
         hasIncarnationChanged |= incarnationsBySlot.computeIfAbsent(slot, _ -> incarnation) != incarnation;
     }

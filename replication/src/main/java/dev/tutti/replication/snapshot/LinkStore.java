@@ -61,8 +61,8 @@ final class LinkStore {
         return new TableFilter(fileSystem, directory.resolve(partName), view, scans, writer);
     }
 
-    ViewFileWriter createWriter(String partName, SavedView view, long randomId, boolean writesCompactFiles) {
-        return new ViewFileWriter(fileSystem, directory.resolve(partName), view, randomId, writesCompactFiles);
+    ViewFileWriter createWriter(String partName, SavedView view, long randomId) {
+        return new ViewFileWriter(fileSystem, directory.resolve(partName), view, randomId);
     }
 
     void replaceView(String partName, SavedView view) throws IOException {

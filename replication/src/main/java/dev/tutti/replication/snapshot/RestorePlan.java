@@ -11,7 +11,6 @@ import dev.tutti.cluster.metadata.Role.Grant;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.metadata.TableOptions;
 import dev.tutti.cluster.metadata.TypeMetadata;
-import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Catalog;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Keyspace;
@@ -145,11 +144,7 @@ final class RestorePlan {
             return List.of();
         }
         List<Grant> grants = role.grants().stream().filter(this::canGrant).toList();
-        var creation = new RoleChange.CreateRole(
-                role.name(),
-                role.passwordHash(),
-                role.isSuperuser(),
-                metadata.isEnabled(ClusterFeature.REQUEST_PRIORITIES) ? role.priority() : null);
+        var creation = new RoleChange.CreateRole(role.name(), role.passwordHash(), role.isSuperuser(), role.priority());
         return List.of(grants.isEmpty() ? creation : new RoleChange.CreateRoleWithPermissions(creation, grants));
     }
 

@@ -9,7 +9,6 @@ import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.PendingChange;
 import dev.tutti.cluster.metadata.RestoreState;
 import dev.tutti.cluster.metadata.TableMetadata;
-import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.replication.ShardContext;
@@ -101,7 +100,7 @@ public final class RestoreService {
                 RowRestorer restorer = createRestorer(shard, step.target());
                 return PartImport.run(loops.get(shard), parts, restorer.converter(), step, restorer);
             };
-            return request.acceptsFewerRanges() && cluster.getMetadata().isEnabled(ClusterFeature.RESTORE_INGEST)
+            return request.acceptsFewerRanges()
                     ? ingestCoordinators.get(shard).importPart(request, importByWrites)
                     : importByWrites.apply(request);
         });

@@ -1,7 +1,6 @@
 package dev.tutti.replication.snapshot;
 
 import dev.tutti.cluster.metadata.ClusterMetadata;
-import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.memory.MemoryPool;
 import dev.tutti.core.runtime.BackgroundScheduler.JobKind;
 import dev.tutti.core.runtime.Endpoint;
@@ -110,11 +109,7 @@ final class ShardCapture {
     }
 
     private ViewFileWriter createWriter(SavedView view) {
-        return links.createWriter(
-                partName,
-                view,
-                shard.loop().getRandom().nextLong(),
-                shard.metadata().refresh().isEnabled(ClusterFeature.COMPACT_FILES));
+        return links.createWriter(partName, view, shard.loop().getRandom().nextLong());
     }
 
     private CompletableFuture<SavedView> retryCapture(int attemptCount, Throwable failure) {

@@ -62,7 +62,7 @@ public final class SnapshotBatches {
         this.batches = batches;
     }
 
-    /** Begins the snapshot's retention, unless it is still in force. Requires {@link SnapshotProtocol.Source#allowsLoggedBatches}. */
+    /** Begins the snapshot's retention, unless it is still in force.  */
     public CompletableFuture<Retention> retainBatches(RetentionRequest request) {
         return LatestMetadata.fetchLatest(cluster).thenCompose(metadata -> {
             long nowMicros = Math.max(

@@ -79,7 +79,10 @@ public final class SnapshotProtocol {
         }
     }
 
-    /** @param clusterId and rangeCount are those of the cluster that has catalog */
+    /**
+     * @param clusterId and rangeCount are those of the cluster that has catalog
+     * @param allowsLoggedBatches always true from a node. A snapshot that a node of protocol version 5 runs saves batches only then
+     */
     public record Source(
             String clusterId,
             int rangeCount,

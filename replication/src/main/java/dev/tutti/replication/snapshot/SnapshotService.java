@@ -8,7 +8,6 @@ import dev.tutti.cluster.metadata.RestoreState;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.metadata.TableOptions;
 import dev.tutti.cluster.metadata.TypeGraph;
-import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.runtime.BackgroundScheduler.JobKind;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.FileSystem;
@@ -138,7 +137,7 @@ public final class SnapshotService {
                 metadata.getIdentity().id().toString(),
                 metadata.getRangeCount(),
                 new Catalog(tables, keyspaces, roles),
-                metadata.isEnabled(ClusterFeature.LOGGED_BATCHES));
+                /* allowsLoggedBatches= */ true);
     }
 
     private static Table describeTable(

@@ -617,7 +617,7 @@ class TransferTest {
                 .await(new NodeStorage(Path.of("/data"), process.getFileSystem(), settings, host, List.of(host))
                         .open((old, _, _) -> old.states().getFirst()))
                 .getFirst();
-        storage.enableCompactFiles();
+
         var rpc = new Rpc(loop, process.getTransport(0));
         return new TransferContext(SETTINGS, loop, rpc, storage, scheduler, RANGE_COUNT, new TransferCounters());
     }

@@ -65,11 +65,8 @@ public record NodeReport(
     /**
      * The ranges for which the node does not count toward a quorum, as by {@link java.util.BitSet#toByteArray}.
      *
-     * @param readableWithAllPeers those of unreadable for which it answers a read that all replicas answer; null from 052ba24f
+     * @param readableWithAllPeers those of unreadable for which it answers a read that all replicas answer
      */
     public record UnavailableRanges(
-            int keyspaceId,
-            byte[] unreadable,
-            byte[] unwritable,
-            @JsonProperty(required = false) byte @Nullable [] readableWithAllPeers) {}
+            int keyspaceId, byte[] unreadable, byte[] unwritable, byte[] readableWithAllPeers) {}
 }

@@ -3,10 +3,8 @@ package dev.tutti.server.backup;
 import dev.tutti.cluster.ClusterService;
 import dev.tutti.cluster.NodeStatus;
 import dev.tutti.cluster.metadata.NodeInfo;
-import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.replication.DataNode;
-import dev.tutti.replication.snapshot.SnapshotException;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Source;
 import dev.tutti.server.api.AdminEndpoint;
 import dev.tutti.server.backup.BucketIndex.Lease;
@@ -103,9 +101,7 @@ public final class BackupSchedule implements AutoCloseable {
 
     /** Returns the delay until the next step. */
     private Duration runStep(BucketRepository repository) throws IOException {
-        if (!cluster.getMetadata().isEnabled(ClusterFeature.BUCKET_SNAPSHOTS)) {
-            throw new SnapshotException(BucketLease.FEATURE_ERROR);
-        }
+
         // With a wrong clock every snapshot would seem due, and the new ones would displace those that are kept.
         if (!cluster.getTimeService().isClockTrusted()) {
             return getRetryDelay();

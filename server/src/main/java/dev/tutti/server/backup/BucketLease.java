@@ -21,9 +21,6 @@ import org.slf4j.LoggerFactory;
 public final class BucketLease implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(BucketLease.class);
 
-    public static final String FEATURE_ERROR =
-            "snapshots to and from a bucket need protocol version 5; finish the upgrade of all nodes first";
-
     static final Duration TIMEOUT = Duration.ofSeconds(20);
     private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(3);
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);

@@ -146,10 +146,7 @@ public final class SnapshotRun {
 
     /** Drops the saved pages. Drops the parts too, unless batches have been retained ever since the first capture. */
     private void retainBatches() {
-        if (!callAnyNode(AdminEndpoint.SNAPSHOT_SOURCE, new AdminEndpoint.Empty())
-                .allowsLoggedBatches()) {
-            return;
-        }
+
         long epoch = callAnyNode(AdminEndpoint.RETAIN_BATCHES, new RetentionRequest(manifest.id()))
                 .epoch();
         if (manifest.batches() == null || manifest.batches().retentionEpoch() != epoch) {

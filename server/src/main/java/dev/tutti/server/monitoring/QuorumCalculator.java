@@ -3,7 +3,6 @@ package dev.tutti.server.monitoring;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.ReplicaSet;
-import dev.tutti.core.bytes.Bytes;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.server.api.ClusterStatus.Availability;
 import dev.tutti.server.api.NodeReport;
@@ -11,7 +10,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -41,8 +39,7 @@ record QuorumCalculator(ClusterMetadata metadata, KeyspaceMetadata keyspace) {
                 if (ranges.keyspaceId() == keyspace.id()) {
                     nodeUnreadable.or(BitSet.valueOf(ranges.unreadable()));
                     nodeUnreadableWithAllPeers.or(BitSet.valueOf(ranges.unreadable()));
-                    nodeUnreadableWithAllPeers.andNot(
-                            BitSet.valueOf(Objects.requireNonNullElse(ranges.readableWithAllPeers(), Bytes.EMPTY)));
+                    nodeUnreadableWithAllPeers.andNot(BitSet.valueOf(ranges.readableWithAllPeers()));
                     nodeUnwritable.or(BitSet.valueOf(ranges.unwritable()));
                 }
             }

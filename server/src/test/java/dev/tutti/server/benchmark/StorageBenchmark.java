@@ -69,7 +69,7 @@ public final class StorageBenchmark implements ReadCallback, WriteCallback {
                     List.of(new NodeStorage.Host(loop, new ImmediateBackgroundScheduler(loop))));
             StorageEngine engine =
                     storage.open((old, _, _) -> old.states().getFirst()).join().getFirst();
-            engine.enableCompactFiles();
+
             var benchmark = new StorageBenchmark(loop, engine);
             benchmark.runPhase("preload", rows.getRowCount(), rows::createPreloadWrite);
             if (isOverwriting) {

@@ -416,11 +416,6 @@ public final class LsmEngine implements StorageEngine {
     }
 
     @Override
-    public void enableCompactFiles() {
-        store.enableCompactFiles();
-    }
-
-    @Override
     public void setRetentionPolicySource(Supplier<RetentionPolicy> source) {
         compactor.setPolicySource(source);
     }

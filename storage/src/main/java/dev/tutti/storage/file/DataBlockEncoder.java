@@ -27,7 +27,6 @@ final class DataBlockEncoder {
         }
     }
 
-    private final boolean mayPack;
     private final Compression compression;
     private final long checksumSeed;
     private final BlockPacker packer = new BlockPacker();
@@ -35,8 +34,8 @@ final class DataBlockEncoder {
     private final Attempts packings = new Attempts();
     private final Attempts compressions = new Attempts();
 
-    DataBlockEncoder(boolean mayPack, Compression compression, long checksumSeed) {
-        this.mayPack = mayPack;
+    DataBlockEncoder(Compression compression, long checksumSeed) {
+
         this.compression = compression;
         this.checksumSeed = checksumSeed;
     }
@@ -47,7 +46,7 @@ final class DataBlockEncoder {
      * @param hasLargeRow keeps the block plain, so that {@link MergeMemory} can use its row in place
      */
     int encode(ByteWriter plain, boolean hasLargeRow, long fileOffset, ByteWriter output) {
-        ByteWriter content = mayPack && !hasLargeRow && packings.isDue() && tryPack(plain) ? packed : plain;
+        ByteWriter content = !hasLargeRow && packings.isDue() && tryPack(plain) ? packed : plain;
         if (!hasLargeRow && !compressions.isDue()) {
             return BlockCodec.encode(content, null, checksumSeed, fileOffset, output);
         }

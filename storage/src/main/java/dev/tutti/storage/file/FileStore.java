@@ -21,7 +21,6 @@ public final class FileStore {
     private final AtomicLong lastFileId;
     private final long randomId;
     private final LongFunction<Path> getPath;
-    private volatile boolean writesCompactFiles;
 
     /** @param randomId drawn anew for each instance; with a file's id it forms that file's unique id */
     public FileStore(Path directory, FileSystem fileSystem, StorageSettings settings, long lastFileId, long randomId) {
@@ -56,15 +55,10 @@ public final class FileStore {
         return matcher.matches() ? OptionalLong.of(Long.parseLong(matcher.group(1))) : OptionalLong.empty();
     }
 
-    /** Makes later writers use format version 3. Until then they use version 2, which the previous release reads. */
-    public void enableCompactFiles() {
-        writesCompactFiles = true;
-    }
-
     /** Does no I/O. */
     public SortedFileWriter createWriter(FileOptions options) {
         long fileId = lastFileId.incrementAndGet();
-        return new SortedFileWriter(this, fileId, new UUID(randomId, fileId), options, writesCompactFiles);
+        return new SortedFileWriter(this, fileId, new UUID(randomId, fileId), options);
     }
 
     /** Does no I/O. */

@@ -33,8 +33,7 @@ final class SegmentBuilder {
     private boolean needsFullKeys;
     private long maxHlcTime = Long.MIN_VALUE;
 
-    SegmentBuilder(int blockBytes, boolean mayBeCompact) {
-        needsFullKeys = !mayBeCompact;
+    SegmentBuilder(int blockBytes) {
         maxEntryCount = Math.clamp(
                 (long) blockBytes * blockBytes / BLOCK_BYTES_SQUARED_PER_ENTRY, MIN_ENTRY_COUNT, MAX_ENTRY_COUNT);
     }

@@ -19,8 +19,6 @@ public final class SortedFileWriter {
     /** Larger unsynced writes delay the log's syncs. */
     private static final int SYNC_INTERVAL_BYTES = 1 << 20;
 
-    private static final int PLAIN_FORMAT_VERSION = 2;
-
     /** A row of this many blocks' size is not copied into block. */
     private static final int MIN_UNBUFFERED_BLOCK_COUNT = 16;
 
@@ -32,7 +30,7 @@ public final class SortedFileWriter {
     private final UnfinishedFile output;
     private final UUID uniqueId;
     private final int blockBytes;
-    private final boolean isCompact;
+
     private final FileOptions options;
     private final DataBlockEncoder encoder;
     private final long[] sectionRowKeyHashes = new long[FilterHashes.MAX_LISTED_ROW_COUNT];
@@ -51,18 +49,14 @@ public final class SortedFileWriter {
     private int maxBlockBytes;
     private long blockMaxHlcTime = Long.MIN_VALUE;
 
-    /** @param isCompact false for format version 2: plain blocks, LZ4 and {@link FullKeyIndex} */
-    SortedFileWriter(FileStore store, long fileId, UUID uniqueId, FileOptions requestedOptions, boolean isCompact) {
-        this.isCompact = isCompact;
-        options = isCompact
-                ? requestedOptions
-                : FileOptions.of(requestedOptions.blockBytes(), requestedOptions.filtersRows());
+    SortedFileWriter(FileStore store, long fileId, UUID uniqueId, FileOptions options) {
+        this.options = options;
         this.uniqueId = uniqueId;
         this.store = store;
         this.fileId = fileId;
         blockBytes = options.blockBytes();
-        encoder = new DataBlockEncoder(isCompact, options.compression(), Trailer.computeChecksumSeed(uniqueId));
-        segment = new SegmentBuilder(store.getSettings().blockBytes(), isCompact);
+        encoder = new DataBlockEncoder(options.compression(), Trailer.computeChecksumSeed(uniqueId));
+        segment = new SegmentBuilder(store.getSettings().blockBytes());
         output = new UnfinishedFile(store, fileId);
         summary = new FileSummaryBuilder(store.getSettings().rangeCount());
     }
@@ -81,7 +75,7 @@ public final class SortedFileWriter {
             if (previousKey != null) {
                 endSection();
                 if (isLarge || block.length() >= blockBytes || writtenRow != null) {
-                    finishBlock(separatePartitions(previousKey, key), false);
+                    finishBlock(Separator.betweenPartitions(previousKey, key), false);
                 }
             }
             lastKey = key;
@@ -110,10 +104,6 @@ public final class SortedFileWriter {
             lastRowOffset = block.length();
             block.writeBytes(row.array(), row.rowOffset(), row.rowLength());
         }
-    }
-
-    private Separator separatePartitions(PartitionKey key, @Nullable PartitionKey nextKey) {
-        return isCompact ? Separator.betweenPartitions(key, nextKey) : Separator.afterPartition(key);
     }
 
     /** Encodes the block of a single row at once, so that no copy of the row waits for the next one. */
@@ -196,7 +186,7 @@ public final class SortedFileWriter {
                     appendBlock(segment.build(options.maxFilterShare()), null)));
             // If the key is long, the segment's index ends with a copy of it.
             root.detachLastKey(getOffset());
-            segment = new SegmentBuilder(store.getSettings().blockBytes(), isCompact);
+            segment = new SegmentBuilder(store.getSettings().blockBytes());
         }
         if (unwritten.length() >= SYNC_INTERVAL_BYTES && !isLast) {
             flushUnwritten();
@@ -250,16 +240,12 @@ public final class SortedFileWriter {
             return null;
         }
         endSection();
-        finishBlock(separatePartitions(lastKey, null), true);
+        finishBlock(Separator.betweenPartitions(lastKey, null), true);
         int rootLength = appendRoot();
         int summaryLength = appendBlock(
                 new ByteWriter().writeBytes(Cbor.encode(summary.build(root.getMaxHlcTime(), maxBlockBytes, options))),
                 Compression.LZ4);
-        new Trailer(
-                        uniqueId,
-                        isCompact ? FormatVersion.SORTED_FILE.getCurrent() : PLAIN_FORMAT_VERSION,
-                        rootLength,
-                        summaryLength)
+        new Trailer(uniqueId, FormatVersion.SORTED_FILE.getCurrent(), rootLength, summaryLength)
                 .write(getOffset(), unwritten);
         writeUnwritten();
         output.sync();

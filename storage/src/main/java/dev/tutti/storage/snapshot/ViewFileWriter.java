@@ -27,10 +27,8 @@ public final class ViewFileWriter implements Closeable {
      *
      * @param directory holds the files under their {@link SavedView#fileNames}, and gets the new ones
      * @param randomId see {@link FileStore}
-     * @param writesCompactFiles see {@link FileStore#enableCompactFiles}
      */
-    public ViewFileWriter(
-            FileSystem fileSystem, Path directory, SavedView view, long randomId, boolean writesCompactFiles) {
+    public ViewFileWriter(FileSystem fileSystem, Path directory, SavedView view, long randomId) {
         this.fileSystem = fileSystem;
         this.directory = directory;
         settings = StorageSettings.createDefault(view.manifest().layout().rangeCount(), 0);
@@ -39,9 +37,6 @@ public final class ViewFileWriter implements Closeable {
                 .max()
                 .orElse(0);
         store = new FileStore(directory, fileSystem, settings, lastFileId, randomId);
-        if (writesCompactFiles) {
-            store.enableCompactFiles();
-        }
     }
 
     /** The rows of one file must ascend. */

@@ -62,7 +62,6 @@ class SortedFileTest {
     @BeforeEach
     void prepareStore() throws IOException {
         fileSystem.createDirectories(DIRECTORY);
-        store.enableCompactFiles();
     }
 
     static IntStream listSeeds() {

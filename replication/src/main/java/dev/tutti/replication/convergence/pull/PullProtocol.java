@@ -22,7 +22,7 @@ final class PullProtocol {
      * @param syncedHlcTimes the pair watermarks, which the source uses instead if importTokens are still its own
      * @param maxWatermarks see {@link RangeReplica#getMaxSourceWatermark}
      * @param minShippedBytes see {@link dev.tutti.storage.TransferStore#openExport}
-     * @param acceptsEmptyPages always true. A source of protocol version 4 reads it.
+     * @param acceptsEmptyPages always true. Protocol version 5 requires it, and does not read it.
      */
     record PullRequest(
             int keyspaceId,
@@ -62,7 +62,7 @@ final class PullProtocol {
             @Nullable OpenedSession session,
             @Nullable RowBatch rows) {}
 
-    /** @param epoch the one by which the read chose its quorum; 0 from protocol version 4, which has no exclusions */
+    /** @param epoch the one by which the read chose its quorum */
     record PartitionRepairRequest(Endpoint source, int keyspaceId, PartitionKey key, long epoch) {}
 
     static final RpcMethod<PullRequest, PullResponse> OPEN =

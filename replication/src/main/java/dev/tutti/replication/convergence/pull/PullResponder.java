@@ -78,7 +78,7 @@ public final class PullResponder {
     /** @throws TransferException unless every range may be pulled at the receiver's version and schema */
     private List<ReplicaLink> findLinks(Endpoint sender, PullRequest request) {
         TransferScope scope = request.scope();
-        // The epoch that completes an upgrade adds the internal tables, and leaves the schema's epoch as it is.
+        // An epoch that adds only an internal table leaves the schema's epoch as it is.
         if (coversKeyspace(scope)
                 && request.schemaEpoch() <= context.getSchemaEpoch()
                 && !scope.tableIds().containsAll(context.getTableIds(request.keyspaceId()))) {

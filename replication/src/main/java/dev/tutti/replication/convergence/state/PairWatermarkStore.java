@@ -1,6 +1,5 @@
 package dev.tutti.replication.convergence.state;
 
-import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.replication.convergence.state.ReplicaState.Step;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,9 +68,7 @@ public final class PairWatermarkStore {
         }
         storedLinks.forEach(link -> link.recordStoredCopy(null));
         storedLinks.clear();
-        // Until then the node may go back to a release that imports rows without deleting the record.
-        if (context.getMetadata().isEnabled(ClusterFeature.REPLICA_EXCLUSION)
-                && table.getMinDurableWatermark() < lagHlcTime) {
+        if (table.getMinDurableWatermark() < lagHlcTime) {
             table.getPeers()
                     .forEach(peer ->
                             peer.getLinks().stream().filter(this::isFarAhead).forEach(storedLinks::add));

@@ -4,7 +4,6 @@ import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.time.RequestTime;
 import dev.tutti.cluster.time.TimeService;
-import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
@@ -62,10 +61,7 @@ public final class BatchCoordinator {
             new BatchExecution(this, entry, consistency, callback)
                     .startAsCoordinator(time, hasExpiry ? ClockDependency.VALUE : clockDependency, batch.logListener());
         };
-        if (!getMetadata().isEnabled(ClusterFeature.LOGGED_BATCHES)) {
-            callback.onFailure(new RequestFailure.Invalid(
-                    "Logged batches over several partitions need every node to run this release; finish the upgrade"));
-        } else if (batch.confirmsSchema()) {
+        if (batch.confirmsSchema()) {
             confirmSchema(batch, time, log, callback);
         } else {
             log.run();

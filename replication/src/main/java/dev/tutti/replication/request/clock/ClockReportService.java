@@ -1,14 +1,11 @@
 package dev.tutti.replication.request.clock;
 
 import dev.tutti.cluster.time.TimeService;
-import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.MessageType;
-import dev.tutti.core.runtime.RpcMethod;
 import dev.tutti.replication.ShardContext;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * Asks peers for their time, and answers them. Under writes with a TTL these exchanges follow each other without a pause, so
@@ -33,10 +30,6 @@ final class ClockReportService {
 
     private static final int REQUEST_BYTES = 3 * Long.BYTES;
 
-    /** Returns only minWallMicros. It is used until {@link ClusterFeature#CLOCK_REPORTS} is enabled. */
-    private static final RpcMethod<Boolean, Long> READ_CLOCK =
-            new RpcMethod<>("replica.clock", Boolean.class, Long.class);
-
     private final ShardContext shard;
     private final long timeoutNanos;
     private final Listener listener;
@@ -52,28 +45,16 @@ final class ClockReportService {
         sessionId = shard.convergence().getIncarnation();
         shard.transport().setHandler(MessageType.CLOCK_REQUEST, this::handleRequest);
         shard.transport().setHandler(MessageType.CLOCK_RESPONSE, this::handleResponse);
-        shard.rpc().register(READ_CLOCK, (_, _) -> CompletableFuture.completedFuture(readMinWallMicros()));
     }
 
     /** The listener is not called if the request fails, or takes longer than timeoutNanos. */
     void requestReport(Endpoint peer, long exchangeIndex) {
-        if (shard.metadata().get().isEnabled(ClusterFeature.CLOCK_REPORTS)) {
-            message.clear()
-                    .writeLong(sessionId)
-                    .writeLong(shard.getMonotonicNanos())
-                    .writeLong(exchangeIndex);
-            var _ = shard.transport().send(peer, MessageType.CLOCK_REQUEST, message);
-            return;
-        }
-        shard.loop()
-                .requireSuccess(shard.rpc()
-                        .call(peer, READ_CLOCK, true, timeoutNanos)
-                        .handle((micros, failure) -> {
-                            if (failure == null) {
-                                listener.handleReport(exchangeIndex, micros, false);
-                            }
-                            return null;
-                        }));
+
+        message.clear()
+                .writeLong(sessionId)
+                .writeLong(shard.getMonotonicNanos())
+                .writeLong(exchangeIndex);
+        var _ = shard.transport().send(peer, MessageType.CLOCK_REQUEST, message);
     }
 
     private void handleRequest(Endpoint sender, ByteReader request) {

@@ -6,7 +6,6 @@ import dev.tutti.cluster.NodeStatus;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.time.ClusterClock;
-import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.data.Tokens;
@@ -89,11 +88,7 @@ public final class StatementForwarder {
     /** See {@link dev.tutti.replication.request.DataService#forward}. */
     public void forward(ForwardedStatement statement, long ageNanos, RequestCallback<byte[]> callback) {
         long nowMicros = shard.cluster().getTimeService().getClusterClock().getMicros();
-        if (!shard.metadata().refresh().isEnabled(ClusterFeature.LIGHTWEIGHT_TRANSACTIONS)) {
-            callback.onFailure(
-                    new RequestFailure.Invalid(
-                            "Conditional statements, SERIAL reads and counters need every node to run this release; finish the upgrade"));
-        } else if (nowMicros == ClusterClock.UNKNOWN) {
+        if (nowMicros == ClusterClock.UNKNOWN) {
             callback.onFailure(RequestFailure.NotCoordinating.UNTRUSTED_CLOCK);
         } else if (requests.size() >= context.settings.maxInFlightCount()) {
             callback.onFailure(new RequestFailure.Overloaded(

@@ -2,7 +2,6 @@ package dev.tutti.replication.request.read;
 
 import dev.tutti.cluster.NodeStatus;
 import dev.tutti.cluster.metadata.QuorumPolicy;
-import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
@@ -256,13 +255,12 @@ abstract class ReadAttempt extends Attempt {
                 | (read.consistency == ConsistencyLevel.ONE ? ReplicaRead.ACCEPTS_UNCONFIRMED : 0);
         // Asking twice would add a round trip to every read for as long as another replica is down.
         boolean isLastResort = (provisionalMask & (1 << slot)) != 0 || !policy.isQuorum(aliveMask & ~(1 << slot));
-        boolean isBackground =
-                read.isBackground && context.shard.metadata().get().isEnabled(ClusterFeature.REQUEST_PRIORITIES);
+
         ReplicaRead replicaRead = createRead(
                 slot,
                 (isLastResort ? lastResortFlags : 0)
                         | (read.needsAllReplicas() ? ReplicaRead.NEEDS_ALL_REPLICAS : 0)
-                        | (isBackground ? ReplicaRead.BACKGROUND : 0));
+                        | (read.isBackground ? ReplicaRead.BACKGROUND : 0));
         if (slot == route.localSlot) {
             context.replica.read(route.fence, replicaRead, new LocalResponder(context.attempts, getId()));
             return;

@@ -44,11 +44,8 @@ public final class ReadCoordinator {
         if (rangeScan == null && binding == null && callback.getTrace() == null && !callback.isBackground()) {
             coalescer.add(command, consistency, callback);
         } else {
-            ConsistencyLevel level = binding == null
-                    ? consistency
-                    : ReplicaBinding.chooseConsistency(
-                            consistency, context.shard.metadata().get(), command.key());
-            new ReadRequest(this, command, rangeScan, binding, level, callback).start();
+
+            new ReadRequest(this, command, rangeScan, binding, consistency, callback).start();
         }
     }
 

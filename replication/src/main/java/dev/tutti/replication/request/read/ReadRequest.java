@@ -4,7 +4,6 @@ import static dev.tutti.replication.request.RequestFailure.NotCoordinating.UNTRU
 
 import dev.tutti.cluster.metadata.QuorumPolicy;
 import dev.tutti.cluster.metadata.TableMetadata;
-import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.data.RangeScan;
 import dev.tutti.core.data.RangeScanScope;
 import dev.tutti.core.data.RangeValues;
@@ -134,9 +133,7 @@ final class ReadRequest extends CoordinatedRequest<ReadResult> {
         if (rangeScan == null
                 && route.getPolicy(consistency).getLimitingGroup(0).requiredCount() > 1) {
             // A binding relies on the very atoms that each of its replicas returns.
-            if (binding == null
-                    && !needsAllReplicas
-                    && context.shard.metadata().get().isEnabled(ClusterFeature.READ_CONFIRMATIONS)) {
+            if (binding == null && !needsAllReplicas) {
                 return new ConfirmingFetchAttempt(this, route, visible, aliveMask, nowNanos);
             }
             reads.recordOutcome(ConfirmationOutcome.INELIGIBLE);

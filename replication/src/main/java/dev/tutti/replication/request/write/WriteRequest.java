@@ -4,7 +4,6 @@ import static dev.tutti.replication.request.RequestFailure.NotCoordinating.UNTRU
 
 import dev.tutti.cluster.metadata.QuorumPolicy;
 import dev.tutti.cluster.metadata.TableMetadata;
-import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.replication.request.ClockDependency;
@@ -118,9 +117,7 @@ sealed class WriteRequest extends CoordinatedRequest<WriteAcknowledgement> permi
         if (route.localSlot != Route.NO_SLOT && route.getPolicy(consistency).isQuorum(1 << route.localSlot)) {
             return true;
         }
-        return needsCurrentTime
-                && (context.pauseGuard.isCutOff()
-                        || !context.shard.metadata().get().isEnabled(ClusterFeature.REPLICA_CLOCK_CHECKS));
+        return needsCurrentTime && context.pauseGuard.isCutOff();
     }
 
     long getWallOriginMicros() {

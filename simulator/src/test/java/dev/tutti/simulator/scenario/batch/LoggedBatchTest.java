@@ -8,7 +8,6 @@ import static dev.tutti.simulator.scenario.batch.BatchScenario.SECOND_TABLE;
 import static dev.tutti.simulator.scenario.batch.BatchScenario.formatBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tutti.cluster.ClusterSettings;
 import dev.tutti.cluster.metadata.InternalTable;
 import dev.tutti.core.runtime.MessageType;
 import dev.tutti.cql.protocol.ErrorCode;
@@ -476,25 +475,6 @@ class LoggedBatchTest {
         batches.simulation.runFor(Duration.ofSeconds(8));
 
         assertThat(batches.readValues(FIRST_TABLE, SECOND_TABLE)).containsExactly(1, 1);
-    }
-
-    @Test
-    void refusesBatchesUntilAllNodesAreUpgraded() {
-        var upgrading = new Scenario(1, Layouts.createFixedLayout(3, 3, 5).withMaxProtocolVersion(4));
-        CqlClient client = upgrading.connectClient(0);
-        upgrading.executeStatement(client, "CREATE TABLE " + FIRST_TABLE + " (k int PRIMARY KEY, v int)");
-        upgrading.executeStatement(client, "CREATE TABLE " + SECOND_TABLE + " (k int PRIMARY KEY, v int)");
-        assertThat(upgrading.simulation.await(client.execute(QUORUM, BATCH)).message())
-                .contains("finish the upgrade");
-
-        upgrading.cluster.setMaxProtocolVersion(ClusterSettings.DEFAULT.maxProtocolVersion());
-        for (SimulatedNode node : upgrading.cluster.getNodes()) {
-            upgrading.restart(node);
-            upgrading.converge();
-        }
-
-        assertThat(upgrading.executeStatement(upgrading.connectClient(0), BATCH))
-                .isEmpty();
     }
 
     @Test

@@ -234,7 +234,7 @@ class ClientClockTest {
         assertThat(execute(ONE, INSERT_SECOND, 0).error()).isNull();
     }
 
-    /** Earlier releases accepted a lead of an hour, and still do as coordinators during an upgrade. */
+    /** Earlier releases accepted a lead of an hour. */
     @Test
     void repairsStoredValueWithFutureTimestamp() {
         PartitionKey key = scenario.createKey(0);

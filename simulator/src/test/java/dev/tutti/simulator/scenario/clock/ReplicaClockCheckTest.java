@@ -8,7 +8,6 @@ import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.MessageType;
 import dev.tutti.replication.request.ConsistencyLevel;
-import dev.tutti.simulator.Layouts;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.model.Atom;
 import dev.tutti.simulator.model.Cell;
@@ -21,8 +20,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A write with an expiry time is sent before any peer has confirmed its coordinator's clock. */
 class ReplicaClockCheckTest {
@@ -62,24 +59,22 @@ class ReplicaClockCheckTest {
         assertThat(scenario.getCopy(scenario.getNode(0), scenario.createKey(0))).isEmpty();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {4, 5})
-    void refusesWriteOfResumedCoordinator(int protocolVersion) {
-        var versioned = new Scenario(1, Layouts.createFixedLayout(3, 3, 5).withMaxProtocolVersion(protocolVersion));
+    @Test
+    void refusesWriteOfResumedCoordinator() {
         var writeRequests = new ArrayList<Message>();
-        pauseCoordinatorWithClocks(versioned, List.of());
-        versioned.simulation.getNetwork().setDropFilter(message -> {
+        pauseCoordinatorWithClocks(scenario, List.of());
+        scenario.simulation.getNetwork().setDropFilter(message -> {
             if (message.type() == MessageType.WRITE_REQUEST) {
                 writeRequests.add(message);
             }
             return isGossipOrRepair(message);
         });
 
-        assertThat(writeExpiringValue(versioned, QUORUM)).isEqualTo(Outcome.REFUSED);
+        assertThat(writeExpiringValue(scenario, QUORUM)).isEqualTo(Outcome.REFUSED);
 
-        requireNoCopy(versioned);
-        // A node of version 4 would store the write unchecked.
-        assertThat(writeRequests).hasSize(protocolVersion == 4 ? 0 : 2);
+        requireNoCopy(scenario);
+
+        assertThat(writeRequests).hasSize(2);
     }
 
     @Test

@@ -2,11 +2,12 @@ package dev.tutti.simulator.scenario.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.cluster.metadata.ReplicaSet;
-import dev.tutti.cluster.version.ProtocolVersions;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.simulator.Layouts;
+import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.model.Operation.Outcome;
 import dev.tutti.simulator.scenario.Scenario;
@@ -22,11 +23,7 @@ import org.junit.jupiter.api.Test;
 class BootstrapStartTest {
     private static final int KEY_COUNT = 32;
 
-    /** Before the upgrade that enables learners, a move is joint from its start. */
-    private final Scenario scenario = new Scenario(
-            1,
-            Layouts.createFleetLayout(3),
-            cluster -> cluster.setMaxProtocolVersion(ProtocolVersions.SUPPORTED.oldest()));
+    private final Scenario scenario = new Scenario(1, Layouts.createFleetLayout(3));
 
     @Test
     void acknowledgesWritesDuringJoinWhileEachRoundPageIsSlow() {
@@ -73,7 +70,10 @@ class BootstrapStartTest {
         keys.forEach(key -> assertThat(scenario.readAtAll(key)).containsExactly(1));
     }
 
+    /** A range with fewer replicas than its factor has no learner, so the move is joint from its start. */
     private void startJoin() {
+        scenario.cluster.apply(
+                new SchemaChange.AlterKeyspace(SimulatedCluster.KEYSPACE, SimulatedCluster.createReplication(4)));
         SimulatedNode joiner = scenario.cluster.addNode(scenario.getNode(2).getRack());
         joiner.start();
         int keyspaceId = scenario.cluster.getKeyspace().id();

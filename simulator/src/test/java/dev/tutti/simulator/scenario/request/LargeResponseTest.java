@@ -7,16 +7,11 @@ import static dev.tutti.simulator.statement.FrontEnds.ADMINISTRATOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.change.RingChange;
-import dev.tutti.core.bytes.ByteReader;
-import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.Tokens;
 import dev.tutti.core.runtime.MessageType;
 import dev.tutti.cql.types.Values;
-import dev.tutti.replication.replica.Fence;
-import dev.tutti.replication.replica.ReplicaRead;
 import dev.tutti.replication.request.ConsistencyLevel;
-import dev.tutti.simulator.Layouts;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.simulator.statement.CqlResponse;
@@ -61,9 +56,6 @@ class LargeResponseTest {
 
     /** The node whose read requests arrive only after the coordinator has hedged them. */
     private String slowAddress = "";
-
-    /** Whether replicas ignore the request for their incarnation, as those of protocol version 4 do. */
-    private boolean omitsIncarnations;
 
     @BeforeEach
     void createPartition() {
@@ -142,36 +134,6 @@ class LargeResponseTest {
                 if (index == readIndex) {
                     isRepairPaused = true;
                     execute(replica, ONE, "UPDATE music.large SET v = 1" + OUTER_PAIR);
-                } else if (index == readIndex + 1) {
-                    scenario.damageAllRows(replica);
-                    isRepairPaused = false;
-                    scenario.converge();
-                }
-            });
-
-            assertThat(count.getFirst()).isIn(ROW_COUNT, ROW_COUNT + 2);
-        }
-    }
-
-    @ParameterizedTest
-    @EnumSource(names = {"ONE", "QUORUM"})
-    void countsWholeWriteThatARebuildOfProtocolVersion4LosesBetweenTwoReads(ConsistencyLevel consistency) {
-        createPartition(
-                new Scenario(1, Layouts.createFixedLayout(4, 3, 5), cluster -> cluster.setMaxProtocolVersion(4)));
-        omitsIncarnations = true;
-        SimulatedNode replica = replicas.getFirst();
-        writeTargets = replicas.subList(0, 2);
-        for (int readIndex : listReadIndexes(otherNode, consistency, COUNT)) {
-            execute(otherNode, QUORUM, "DELETE FROM music.large" + OUTER_PAIR);
-            scenario.converge();
-            readTargets = replicas.subList(0, 2);
-            slowAddress = replicas.get(1).getAddress();
-            List<Integer> count = select(otherNode, consistency, COUNT, index -> {
-                if (index == readIndex) {
-                    isRepairPaused = true;
-                    writeTargets = List.of(replica);
-                    execute(replica, ONE, "UPDATE music.large SET v = 1" + OUTER_PAIR);
-                    writeTargets = replicas.subList(0, 2);
                 } else if (index == readIndex + 1) {
                     scenario.damageAllRows(replica);
                     isRepairPaused = false;
@@ -329,23 +291,8 @@ class LargeResponseTest {
         assertThat(scenario.simulation.await(response).message()).as(text).isEmpty();
     }
 
-    private static void clearIncarnationFlag(byte[] payload) {
-        var input = new ByteReader(payload);
-        input.skip(Long.BYTES + Byte.BYTES);
-        var _ = Fence.readFrom(input);
-        ReplicaRead read = ReplicaRead.readFrom(input);
-        var output = new ByteWriter();
-        int flags = read.flags() & ~ReplicaRead.REPORTS_INCARNATION;
-        new ReplicaRead(read.command(), read.rangeScan(), flags, read.expectedHash(), read.expectedRows())
-                .writeTo(output);
-        byte[] encoded = output.toByteArray();
-        System.arraycopy(encoded, 0, payload, payload.length - encoded.length, encoded.length);
-    }
-
     private boolean shouldDrop(Message message) {
-        if (omitsIncarnations && message.type() == MessageType.READ_REQUEST) {
-            clearIncarnationFlag(message.payload());
-        }
+
         if (message.type() == MessageType.READ_REQUEST
                 && message.target().address().equals(slowAddress)) {
             scenario.simulation.schedule(

@@ -15,7 +15,6 @@ import dev.tutti.replication.DiskOverride;
 import dev.tutti.replication.request.ConfirmationOutcome;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.RequestStatistics;
-import dev.tutti.simulator.Layouts;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.model.Atom;
 import dev.tutti.simulator.model.Cell;
@@ -250,15 +249,6 @@ class ReadConfirmationTest {
         assertThat(countStorageReads(scenario.getNode(1), QUORUM)).isEqualTo(2);
         assertThat(countOutcome(scenario.getNode(1), ConfirmationOutcome.INELIGIBLE))
                 .isOne();
-    }
-
-    @Test
-    void confirmsNothingDuringUpgrade() {
-        scenario = new Scenario(1, Layouts.createFixedLayout(3, 3, 5).withMaxProtocolVersion(4));
-        key = scenario.createKey(0);
-        writeRepairedValue(0, 1);
-
-        assertThat(countStorageReads(scenario.getNode(0), QUORUM, 1)).isEqualTo(2);
     }
 
     /** Both replicas are damaged, and only one has kept a row that is below the watermark. */

@@ -5,10 +5,7 @@ import static dev.tutti.replication.request.ConsistencyLevel.QUORUM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.change.RingChange;
-import dev.tutti.cluster.version.ClusterFeature;
-import dev.tutti.cluster.version.ProtocolVersions;
 import dev.tutti.cql.protocol.ErrorCode;
-import dev.tutti.simulator.Layouts;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.simulator.statement.CqlClient;
@@ -25,7 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The order of the clients' timestamps holds across restarts, expiry and an upgrade, and refuses no ordinary use. */
+/** The order of the clients' timestamps holds across restarts and expiry, and refuses no ordinary use. */
 class StatementOrderTest {
     private static final String CREATE_TABLE =
             "CREATE TABLE IF NOT EXISTS music.pairs (key int PRIMARY KEY, value int, other int)";
@@ -413,43 +410,6 @@ class StatementOrderTest {
                     .as("round=%d", round)
                     .containsExactly(1);
         }
-    }
-
-    @Test
-    void ordersStatementsBeforeAllMembersAreUpgraded() {
-        startCluster(new Scenario(1, Layouts.createFixedLayout(3, 3, 5).withMaxProtocolVersion(4)), Duration.ZERO);
-        long timestamp = scenario.getTimestamp() - 1;
-        requireSuccess(TRUNCATE, REVOKE);
-
-        assertThat(execute(INSERT, timestamp).message()).contains("TRUNCATE or DROP");
-        requireSuccess(INSERT);
-        assertThat(execute(TRUNCATE, timestamp).message()).contains("later writes");
-        scenario.simulation.runFor(Duration.ofSeconds(2));
-        assertThat(execute(GRANT, timestamp).message()).contains("Until all nodes are upgraded");
-        assertThat(scenario.cluster.getLatestMetadata().isEnabled(ClusterFeature.STATEMENT_ORDERING))
-                .isFalse();
-        assertThat(scenario.cluster.getLatestMetadata().getStatementRecords()).isEmpty();
-    }
-
-    @Test
-    void refusesGrantThatWasOvertakenDuringUpgradeAndArrivesAfterIt() {
-        startCluster(new Scenario(1, Layouts.createFixedLayout(3, 3, 5).withMaxProtocolVersion(4)), Duration.ZERO);
-        long timestamp = scenario.getTimestamp() - 1;
-        requireSuccess(REVOKE);
-        scenario.simulation.runFor(Duration.ofSeconds(2));
-
-        scenario.cluster.setMaxProtocolVersion(ProtocolVersions.SUPPORTED.newest());
-        scenario.cluster.getNodes().forEach(scenario::restart);
-        scenario.simulation.runUntil(
-                () -> scenario.cluster.getLatestMetadata().isEnabled(ClusterFeature.STATEMENT_ORDERING));
-        long enabledTimestamp = scenario.getTimestamp();
-        scenario.converge();
-
-        assertThat(execute(GRANT, timestamp).message()).contains("could undo a later change");
-        assertThat(execute("ALTER TABLE music.pairs WITH import_mode = true", enabledTimestamp - 1)
-                        .message())
-                .isEmpty();
-        assertThat(execute(INSERT, timestamp).message()).isEmpty();
     }
 
     @ParameterizedTest

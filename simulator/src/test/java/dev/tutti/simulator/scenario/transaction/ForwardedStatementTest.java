@@ -6,7 +6,6 @@ import static dev.tutti.simulator.scenario.transaction.PaxosScenario.isOfKind;
 import static dev.tutti.simulator.scenario.transaction.PaxosScenario.isTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tutti.cluster.ClusterSettings;
 import dev.tutti.core.data.Atoms;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
@@ -18,9 +17,7 @@ import dev.tutti.cql.types.Values;
 import dev.tutti.replication.DataNode;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.TransactionStatistics;
-import dev.tutti.simulator.Layouts;
 import dev.tutti.simulator.cluster.SimulatedNode;
-import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.simulator.scenario.transaction.PaxosScenario.Kind;
 import dev.tutti.simulator.statement.CqlClient;
 import dev.tutti.simulator.statement.CqlResponse;
@@ -245,27 +242,5 @@ class ForwardedStatementTest {
 
         assertThat(response.error()).isEqualTo(ErrorCode.INVALID);
         assertThat(response.message()).contains("would hide the update");
-    }
-
-    @Test
-    void isRefusedUntilEveryNodeHasTheFeature() {
-        var upgrading = new Scenario(1, Layouts.createFixedLayout(3, 3, 5).withMaxProtocolVersion(4));
-        CqlClient client = upgrading.connectClient(0);
-        upgrading.executeStatement(client, "CREATE TABLE " + TABLE + " (k int PRIMARY KEY)");
-        String insert = "INSERT INTO " + TABLE + " (k) VALUES (1) IF NOT EXISTS";
-        assertThat(upgrading
-                        .simulation
-                        .await(client.execute(ConsistencyLevel.QUORUM, insert))
-                        .message())
-                .contains("finish the upgrade");
-
-        upgrading.cluster.setMaxProtocolVersion(ClusterSettings.DEFAULT.maxProtocolVersion());
-        for (SimulatedNode node : upgrading.cluster.getNodes()) {
-            upgrading.restart(node);
-            upgrading.converge();
-        }
-
-        assertThat(upgrading.executeStatement(upgrading.connectClient(0), insert))
-                .containsExactly(1);
     }
 }
