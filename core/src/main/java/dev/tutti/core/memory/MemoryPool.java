@@ -23,7 +23,11 @@ public enum MemoryPool {
     /** The pages that a background transfer or a restore receives. */
     TRANSFER_TARGET(7, 8 << 20),
     /** Compactions, and scans that wait for nothing but the disk. */
-    BACKGROUND(10, 0);
+    BACKGROUND(10, 0),
+    /** The statements that other nodes have forwarded, and the unfinished proposals that their rounds find. It is never waited for. */
+    FORWARDED(15, 8 << 10),
+    /** The Paxos votes in progress, with the proposals that they hold. It is never waited for. */
+    VOTE(8, 8 << 10);
 
     final int budgetPercent;
 
@@ -37,7 +41,12 @@ public enum MemoryPool {
 
     /** Returns whether an oversize reservation is about one message, and so needs no {@link OverdraftLimiter}. */
     boolean holdsOnlyMessages() {
-        return this == LOGIN || this == PEER_INPUT || this == REQUEST || this == REPLICA;
+        return this == LOGIN
+                || this == PEER_INPUT
+                || this == REQUEST
+                || this == REPLICA
+                || this == FORWARDED
+                || this == VOTE;
     }
 
     /** Returns whether a client waits for each reservation. */

@@ -13,5 +13,8 @@ public enum MessageType {
     /** Is answered with a {@link #WRITE_RESPONSE}. */
     VOTE_REQUEST,
     CLOCK_REQUEST,
-    CLOCK_RESPONSE
+    CLOCK_RESPONSE,
+    /** Asks the coordinator of a forwarded statement whether it still waits. */
+    ORIGIN_REQUEST,
+    ORIGIN_RESPONSE
 }

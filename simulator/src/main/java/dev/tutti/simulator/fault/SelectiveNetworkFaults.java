@@ -42,7 +42,13 @@ final class SelectiveNetworkFaults {
                 return rpcMethod.startsWith("metadata.") ? METADATA : CONTROL;
             }
             return switch (message.type()) {
-                case FORWARD_REQUEST, FORWARD_RESPONSE, VOTE_REQUEST, WRITE_REQUEST, WRITE_RESPONSE -> WRITES;
+                case FORWARD_REQUEST,
+                        FORWARD_RESPONSE,
+                        ORIGIN_REQUEST,
+                        ORIGIN_RESPONSE,
+                        VOTE_REQUEST,
+                        WRITE_REQUEST,
+                        WRITE_RESPONSE -> WRITES;
                 case READ_REQUEST, READ_RESPONSE -> READS;
                 case RPC_REQUEST, RPC_RESPONSE -> rpcMethod.startsWith("round") ? ROUNDS : TRANSFERS;
                 case CLOCK_REQUEST, CLOCK_RESPONSE -> TRANSFERS;
