@@ -2,8 +2,10 @@ package dev.tutti.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.Row;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import dev.tutti.cli.support.Login;
 import dev.tutti.cli.support.Sessions;
 import dev.tutti.server.TuttiServer;
@@ -25,6 +27,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,6 +44,8 @@ class FormatCompatibilityTest {
 
     /** Only add entries. A fixture that no longer opens means that users' data no longer opens. */
     private static final Map<String, String> SHA256_BY_FILE_NAME = Map.ofEntries(
+            Map.entry("e44a114f.zip", "a014fc1782b4f9bff7ca29886455d48cd4a4529d7bb5739299c7e3ae693aa33c"),
+            Map.entry("player.txt", "c0bf0fd7a882e133e34427650d33b4d45dd403e37f06a07502095cdb32bd57f7"),
             Map.entry("052ba24f.zip", "b14dc1b689d4ce1474e7468dfaf443eb9cb66015069170b6a1299cdaf01ec36a"),
             Map.entry("5949deb8.zip", "55eef3a0cdc7254c059a5b674358e05cf5619d4997f59156e772e9ea57ad5ea4"),
             Map.entry("shop.txt", "fb5fe900c6f31c7283b0e71f828b9ac783f3cdb5a467c7bb1b22ddaa31c308af"),
@@ -108,8 +113,68 @@ class FormatCompatibilityTest {
     /** The three nodes are the acceptors, and the third lacks the last writes. */
     @Test
     void readsClusterAndChangesItsMetadata() throws IOException {
-        Path cluster = extractFixture("052ba24f.zip", "cluster");
-        List<String> addresses = List.of("127.14.20.11", "127.14.20.12", "127.14.20.13");
+        runCluster(
+                "052ba24f.zip", List.of("127.14.20.11", "127.14.20.12", "127.14.20.13"), (configuration, session) -> {
+                    assertContent(configuration, "shop.txt");
+                    session.execute("ALTER TABLE shop.carts ADD quantity int");
+                    session.execute("UPDATE shop.carts SET quantity = 2 WHERE id = 7");
+                    assertThat(session.execute("SELECT * FROM shop.carts").map(Row::getFormattedContents))
+                            .containsExactly("[id:7, item:'after TRUNCATE', quantity:2]");
+                });
+    }
+
+    /** The nodes were killed with five logged batches unfinished, and with a conditional write in flight for each of 40 keys. */
+    @Test
+    void finishesOpenBatchesAndBallots() throws IOException {
+        runCluster("e44a114f.zip", List.of("127.17.20.1", "127.17.20.2", "127.17.20.3"), (configuration, session) -> {
+            assertContent(configuration, "player.txt");
+            for (String line : Files.readAllLines(directory.resolve("cluster/acknowledged-versions.txt"))) {
+                String[] fields = line.split(" ", -1);
+                assertVersionHistory(session, Integer.parseInt(fields[0]), Integer.parseInt(fields[1]));
+            }
+            List<Integer> loggedKeys = List.of(0, 1, 2, 4, 5, 7, 8, 10, 11, 13, 15, 16, 18, 19, 20, 22, 23, 27, 28);
+            TestCluster.awaitCondition("the batches are finished").untilAsserted(() -> {
+                assertThat(session.execute("SELECT k FROM single.first").map(row -> row.getInt(0)))
+                        .containsExactlyInAnyOrderElementsOf(loggedKeys);
+                assertThat(session.execute("SELECT k FROM single.second").map(row -> row.getInt(0) - 100))
+                        .containsExactlyInAnyOrderElementsOf(loggedKeys);
+            });
+
+            session.execute("UPDATE player.counts SET plays = plays + 1 WHERE k = 5 AND c = 1");
+            session.execute("DELETE plays FROM player.counts WHERE k = 5 AND c = 0");
+            session.execute("UPDATE player.queues SET tracks = ['first'] + tracks WHERE k = 2");
+            session.execute("UPDATE player.queues SET tracks = tracks + ['last'] WHERE k = 2");
+            assertThat(session.execute("SELECT plays FROM player.counts WHERE k = 5")
+                            .map(Row::getFormattedContents))
+                    .containsExactly("[plays:19]");
+            assertThat(session.execute("SELECT tracks FROM player.queues WHERE k = 2")
+                            .one()
+                            .getList(0, String.class))
+                    .containsExactly("first", "x2", "x2", "y", "last");
+        });
+    }
+
+    /** Each conditional write raised the version by one, and appended it to the history. */
+    private static void assertVersionHistory(CqlSession session, int key, int acknowledgedVersion) {
+        Row row = session.execute(SimpleStatement.newInstance("SELECT * FROM player.versions WHERE k = " + key)
+                        .setConsistencyLevel(ConsistencyLevel.SERIAL))
+                .one();
+        int version = row.getInt("version");
+        assertThat(version).isBetween(acknowledgedVersion, acknowledgedVersion + 1);
+        assertThat(row.getList("history", Integer.class))
+                .isEqualTo(IntStream.rangeClosed(1, version).boxed().toList());
+        assertThat(session.execute("UPDATE player.versions SET version = 0 WHERE k = ? IF version = ?", key, version)
+                        .wasApplied())
+                .isTrue();
+    }
+
+    private interface ClusterCheck {
+        /** Both parameters are those of the last node. */
+        void run(Configuration configuration, CqlSession session) throws IOException;
+    }
+
+    private void runCluster(String fixture, List<String> addresses, ClusterCheck check) throws IOException {
+        Path cluster = extractFixture(fixture, "cluster");
         var overrides = new TreeMap<String, String>(Map.of("seeds", String.join(",", addresses)));
         for (String key : List.of("cql.client_port", "internode.port", "admin.port")) {
             overrides.put(key, findFreePort(addresses.getFirst()));
@@ -124,13 +189,8 @@ class FormatCompatibilityTest {
                 servers.add(TuttiServer.start(configurations.getLast()));
             }
             servers.forEach(TuttiServer::awaitReady);
-
-            assertContent(configurations.getLast(), "shop.txt");
             try (CqlSession session = connectToNode(configurations.getLast())) {
-                session.execute("ALTER TABLE shop.carts ADD quantity int");
-                session.execute("UPDATE shop.carts SET quantity = 2 WHERE id = 7");
-                assertThat(session.execute("SELECT * FROM shop.carts").map(Row::getFormattedContents))
-                        .containsExactly("[id:7, item:'after TRUNCATE', quantity:2]");
+                check.run(configurations.getLast(), session);
             }
         } finally {
             servers.parallelStream().forEach(TuttiServer::close);
@@ -144,7 +204,8 @@ class FormatCompatibilityTest {
         "eca781f.zip, venues.txt",
         "b18cc03.zip, all-types.txt large-rows.txt venues.txt",
         "052ba24f.zip, all-types.txt large-rows.txt venues.txt shop.txt",
-        "5949deb8.zip, all-types.txt large-rows.txt venues.txt shop.txt"
+        "5949deb8.zip, all-types.txt large-rows.txt venues.txt shop.txt",
+        "e44a114f.zip, player.txt"
     })
     void restoresSnapshot(String fixture, String transcripts) throws Exception {
         Path snapshot = extractFixture(fixture, "snapshot");
