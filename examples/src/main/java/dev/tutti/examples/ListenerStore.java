@@ -8,12 +8,14 @@ import com.datastax.oss.driver.api.core.cql.ResultSet;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.servererrors.QueryValidationException;
+import com.datastax.oss.driver.api.core.uuid.Uuids;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
@@ -28,13 +30,14 @@ public final class ListenerStore {
             "likes (listener text, track text, PRIMARY KEY (listener, track))",
             "likes_by_track (track text, listener text, PRIMARY KEY (track, listener))",
             "resume_positions (listener text, item text, seconds int, PRIMARY KEY (listener, item))",
-            "handles (handle text PRIMARY KEY, listener text)",
+            "handles (handle text PRIMARY KEY, listener text, claim_id uuid)",
             """
             playlists (playlist text, edit_id uuid, version int STATIC, tracks frozen<list<text>> STATIC,
                 PRIMARY KEY (playlist, edit_id))""",
             "play_queues (listener text PRIMARY KEY, tracks list<text>)",
             "play_counts (track text, day date, plays counter, PRIMARY KEY (track, day))",
-            "plays (track text, day date, play_id uuid, PRIMARY KEY ((track, day), play_id))");
+            "plays (track text, day date, play_id uuid, PRIMARY KEY ((track, day), play_id))",
+            "jobs (queue text, job_id timeuuid, job text, PRIMARY KEY (queue, job_id))");
 
     private final CqlSession session;
 
@@ -103,12 +106,26 @@ public final class ListenerStore {
         return row == null ? 0 : row.getInt("seconds");
     }
 
-    /** Returns whether {@code listener} owns {@code handle}, by this claim or by an earlier attempt of it. */
-    public boolean claimHandle(String handle, String listener) {
+    /** Returns the id of the claim by which {@code listener} owns {@code handle}, or empty if another listener owns it. */
+    public Optional<UUID> claimHandle(String handle, String listener) {
+        UUID claimId = UUID.randomUUID();
         Row result = executeWithRetries(
-                        "INSERT INTO example.handles (handle, listener) VALUES (?, ?) IF NOT EXISTS", handle, listener)
+                        "INSERT INTO example.handles (handle, listener, claim_id) VALUES (?, ?, ?) IF NOT EXISTS",
+                        handle,
+                        listener,
+                        claimId)
                 .one();
-        return result.getBoolean("[applied]") || listener.equals(result.getString("listener"));
+        if (result.getBoolean("[applied]")) {
+            return Optional.of(claimId);
+        }
+        return listener.equals(result.getString("listener"))
+                ? Optional.of(result.getUuid("claim_id"))
+                : Optional.empty();
+    }
+
+    /** A delayed attempt cannot release a later claim, even one of the same listener. */
+    public void releaseHandle(String handle, UUID claimId) {
+        executeWithRetries("DELETE FROM example.handles WHERE handle = ? IF claim_id = ?", handle, claimId);
     }
 
     /** Does nothing if the playlist exists. */
@@ -134,7 +151,9 @@ public final class ListenerStore {
                                 IF NOT EXISTS USING TTL 86400;
                             APPLY BATCH""", tracks, version + 1, playlist, version, playlist, editId)
                     .one();
-            if (result.getBoolean("[applied]") || !result.isNull("edit_id")) {
+            // The result has only the column [applied] if the playlist has been deleted.
+            if (result.getBoolean("[applied]")
+                    || (result.getColumnDefinitions().contains("edit_id") && !result.isNull("edit_id"))) {
                 return;
             }
         }
@@ -189,6 +208,30 @@ public final class ListenerStore {
         return executeWithRetries("SELECT count(*) FROM example.plays WHERE track = ? AND day = ?", track, day)
                 .one()
                 .getLong(0);
+    }
+
+    /** Every attempt has the same key and timestamp, so a retry cannot bring back a job that has been processed. */
+    public void enqueueJob(String queue, String job) {
+        executeWithRetries(
+                "INSERT INTO example.jobs (queue, job_id, job) VALUES (?, ?, ?) USING TIMESTAMP ?",
+                queue,
+                Uuids.timeBased(),
+                job,
+                generateTimestamp());
+    }
+
+    /**
+     * Gives the oldest jobs of {@code queue} to {@code processor}, and returns their count. Each job is processed at least once.
+     * The read starts at the head of the partition, because a job can become visible after one with a greater key.
+     */
+    public int processJobs(String queue, Consumer<String> processor) {
+        List<Row> jobs = executeWithRetries("SELECT job_id, job FROM example.jobs WHERE queue = ? LIMIT 100", queue)
+                .all();
+        for (Row job : jobs) {
+            processor.accept(job.getString("job"));
+            executeWithRetries("DELETE FROM example.jobs WHERE queue = ? AND job_id = ?", queue, job.getUuid("job_id"));
+        }
+        return jobs.size();
     }
 
     /** Repeats a statement that is safe to repeat, with exponential backoff, unless the statement itself is invalid. */

@@ -1,10 +1,13 @@
 package dev.tutti.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.DriverException;
 import com.datastax.oss.driver.api.core.DriverTimeoutException;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import dev.tutti.examples.ListenerStore;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -37,6 +40,7 @@ class DataModellingGuideTest {
     private final AtomicInteger acknowledgedIncrementCount = new AtomicInteger();
     private final Set<String> acknowledgedAppends = ConcurrentHashMap.newKeySet();
     private final Queue<Integer> claimedHandles = new ConcurrentLinkedQueue<>();
+    private final Set<String> processedJobs = ConcurrentHashMap.newKeySet();
 
     @Test
     void modelsLoseNoEditAndApplyNoneTwice() throws Exception {
@@ -57,6 +61,8 @@ class DataModellingGuideTest {
             clients.join();
 
             assertFinalState(store);
+            assertLateReleaseKeepsNextClaim(store);
+            assertEditOfDeletedPlaylistFails(store, session);
         }
     }
 
@@ -65,9 +71,11 @@ class DataModellingGuideTest {
             String track = formatTrack(step);
             // Consecutive steps run on different clients, and contend for one handle.
             int handle = step / CLIENT_COUNT;
-            if (store.claimHandle("handle" + handle, "listener" + step)) {
+            if (store.claimHandle("handle" + handle, "listener" + step).isPresent()) {
                 claimedHandles.add(handle);
             }
+            store.enqueueJob(KEY, track);
+            store.processJobs(KEY, processedJobs::add);
             store.editPlaylist(KEY, tracks -> {
                 tracks.add(track);
                 Collections.shuffle(tracks);
@@ -97,6 +105,8 @@ class DataModellingGuideTest {
         assertThat(claimedHandles)
                 .containsExactlyInAnyOrderElementsOf(
                         IntStream.range(0, STEP_COUNT / CLIENT_COUNT).boxed().toList());
+        assertThat(processedJobs).containsExactlyInAnyOrderElementsOf(expectedTracks);
+        assertThat(store.processJobs(KEY, processedJobs::add)).isZero();
         assertThat(store.readPlaylist(KEY)).containsExactlyInAnyOrderElementsOf(expectedTracks);
         assertThat(store.readLikedTracks(KEY)).containsAll(expectedTracks);
         // A batch whose coordinator was killed is finished by other nodes.
@@ -111,6 +121,24 @@ class DataModellingGuideTest {
         assertThat(store.readPlayCounter(KEY, DAY))
                 .isBetween((long) acknowledgedIncrementCount.get(), (long) STEP_COUNT);
         assertThat(store.readQueue(KEY)).containsAll(acknowledgedAppends).doesNotHaveDuplicates();
+    }
+
+    private static void assertLateReleaseKeepsNextClaim(ListenerStore store) {
+        UUID firstClaimId = store.claimHandle(KEY, "ada").orElseThrow();
+        store.releaseHandle(KEY, firstClaimId);
+        assertThat(store.claimHandle(KEY, "ada")).isPresent();
+
+        store.releaseHandle(KEY, firstClaimId);
+
+        assertThat(store.claimHandle(KEY, "ben")).isEmpty();
+    }
+
+    private static void assertEditOfDeletedPlaylistFails(ListenerStore store, CqlSession session) {
+        var deletion = SimpleStatement.newInstance("DELETE FROM example.playlists WHERE playlist = ?", KEY)
+                .setConsistencyLevel(ConsistencyLevel.QUORUM);
+
+        assertThatThrownBy(() -> store.editPlaylist(KEY, _ -> session.execute(deletion)))
+                .hasMessageContaining("does not exist");
     }
 
     private static String formatTrack(int number) {

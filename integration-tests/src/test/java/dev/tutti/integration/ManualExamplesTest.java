@@ -7,6 +7,7 @@ import dev.tutti.integration.ManualPage.CodeBlock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
@@ -89,6 +90,12 @@ class ManualExamplesTest {
         DriverTest.requireInstalled(DriverTest.NODE_DRIVER);
         Files.createSymbolicLink(directory.resolve("node_modules"), DriverTest.NODE_DRIVER.getParent());
         assertProgramOutput("develop/nodejs.md", "likes.mjs", "node /tmp/tutti/likes.mjs");
+
+        Files.writeString(directory.resolve("likes.mjs"), """
+                const timestamps = Array.from({ length: 20000 }, () => BigInt(nextTimestamp().toString()));
+                console.log('ascending:', timestamps.every((value, index) => index === 0 || value > timestamps[index - 1]));
+                """, StandardOpenOption.APPEND);
+        assertThat(runScript("node /tmp/tutti/likes.mjs")).contains("ascending: true");
     }
 
     @Test
