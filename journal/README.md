@@ -278,6 +278,7 @@
 - [The Node.js driver could not prepare a statement while its control node drained](bugs/drivers/nodejs-prepare-during-drain.md)
 - [Node.js stored values encoded by another type](bugs/drivers/nodejs-wrong-variable-types.md)
 - [Python abandoned a node that had refused a login](bugs/drivers/python-abandons-node.md)
+- [Recipes of the manual lost data](bugs/drivers/recipes-lose-data.md)
 - [Open sessions kept a node's old rack](bugs/drivers/set-rack-without-event.md)
 
 ## bugs/limits

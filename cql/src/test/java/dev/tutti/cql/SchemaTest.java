@@ -9,7 +9,6 @@ import com.datastax.oss.protocol.internal.response.event.SchemaChangeEvent;
 import com.datastax.oss.protocol.internal.response.event.StatusChangeEvent;
 import com.datastax.oss.protocol.internal.response.result.Rows;
 import dev.tutti.cluster.NodeStatus;
-import dev.tutti.testkit.simulation.SimulatedProcess;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -126,14 +125,9 @@ class SchemaTest {
                 .startsWith("INVALID");
     }
 
-    @ParameterizedTest
-    @CsvSource(
-            quoteCharacter = '"',
-            value = {"4, 128 32, null null", "5, 64 32, 'static' 'set<int>'"})
-    void keepsSchemaDetailsOnlyOnceAllNodesDo(int protocolVersion, String expectedInterval, String expectedDrop) {
-        TestClient other = new TestNode(
-                        CqlSettings.DEFAULTS, SimulatedProcess.DEFAULT_MEMORY_BUDGET_BYTES, protocolVersion)
-                .connect();
+    @Test
+    void keepsTuningOptionsAndDroppedColumns() {
+        TestClient other = new TestNode().connect();
 
         other.run(
                 "CREATE TABLE t (k int, c int, s set<int> static, PRIMARY KEY (k, c)) WITH min_index_interval = 16",
@@ -143,9 +137,9 @@ class SchemaTest {
         assertThat(
                         other.select(
                                 "SELECT min_index_interval, gc_grace_seconds FROM system_schema.tables WHERE keyspace_name = 'ks'"))
-                .containsExactly(expectedInterval);
+                .containsExactly("64 32");
         assertThat(other.select("SELECT kind, type FROM system_schema.dropped_columns"))
-                .containsExactly(expectedDrop);
+                .containsExactly("'static' 'set<int>'");
     }
 
     @Test

@@ -216,7 +216,8 @@ class FormatCompatibilityTest {
             CommandResult.runTutti(List.of("restore", "--host=" + address, "--directory=" + snapshot, "--roles"))
                     .assertSuccess();
 
-            assertContent(configuration, transcripts);
+            // The only node is no quorum of a keyspace with three replicas.
+            assertContent(configuration, transcripts, ConsistencyLevel.ONE);
         }
     }
 
@@ -242,8 +243,13 @@ class FormatCompatibilityTest {
         }
     }
 
-    /** transcripts names files that list queries, each followed by its expected rows. */
     private static void assertContent(Configuration configuration, String transcripts) throws IOException {
+        assertContent(configuration, transcripts, ConsistencyLevel.QUORUM);
+    }
+
+    /** transcripts names files that list queries, each followed by its expected rows. */
+    private static void assertContent(Configuration configuration, String transcripts, ConsistencyLevel level)
+            throws IOException {
         var expected = new ArrayList<String>();
         for (String name : transcripts.split(" ", -1)) {
             expected.addAll(Files.readAllLines(FIXTURES.resolve(name)));
@@ -253,7 +259,8 @@ class FormatCompatibilityTest {
             for (String line : expected) {
                 if (line.startsWith(QUERY_PREFIX)) {
                     actual.add(line);
-                    session.execute(line.substring(QUERY_PREFIX.length()))
+                    session.execute(SimpleStatement.newInstance(line.substring(QUERY_PREFIX.length()))
+                                    .setConsistencyLevel(level))
                             .map(Row::getFormattedContents)
                             .forEach(actual::add);
                 }
