@@ -42,6 +42,7 @@
 - [One response shows each write whole, at any size](design/large-responses.md)
 - [A row need not fit in memory](design/large-rows.md)
 - [Large writes and bulk loads](design/large-writes.md)
+- [Late conditional writes](design/late-conditional-writes.md)
 - [The launcher and local clusters](design/launcher.md)
 - [Learners](design/learners.md)
 - [Lightweight transactions](design/lightweight-transactions.md)
@@ -60,6 +61,7 @@
 - [Packet loss between nodes](design/packet-loss.md)
 - [Placement](design/placement.md)
 - [The guide's model of a playlist](design/playlist-model.md)
+- [The outcome of a preempted proposal](design/preempted-proposals.md)
 - [Prepared statements after a schema change](design/prepared-statement-ids.md)
 - [The second replica answers from memory](design/read-confirmation.md)
 - [Reads as plan, load and merge](design/read-plan.md)
@@ -187,6 +189,7 @@
 - [A statement acted on a clock reading that no peer confirmed](bugs/clocks/statement-uses-unconfirmed-time.md)
 - [The checker counted an expiry time that was never sent](bugs/clocks/superseded-expiry-false-violation.md)
 - [A table that was created while all clocks were ahead purged nothing](bugs/clocks/table-created-clocks-ahead.md)
+- [With one wrong clock, a timed-out conditional write appeared after a SERIAL read had missed it](bugs/clocks/timed-out-conditional-write-appears.md)
 - [One node that missed import_mode ended the import on all replicas](bugs/clocks/timestamp-floor-spreads.md)
 - [A timestamp from a fast client, or from clocks that are all fast, outranks later writes](bugs/clocks/undetectable-clock-errors.md)
 
@@ -196,9 +199,11 @@
 - [A row with one element grew with every update](bugs/cql/exact-clustering-growth.md)
 - [Updates of other columns fail a large response that selects an inexact key](bugs/cql/exact-clustering-reports-change.md)
 - [Writes at the head of a partition failed large limits and filtered pages](bugs/cql/head-writes-fail-large-response.md)
+- [A delayed conditional DELETE removed the same client's next lease](bugs/cql/late-conditional-write.md)
 - [A SELECT of 296 characters blocked a shard for half an hour](bugs/cql/nested-type-hints.md)
 - [A column change between two pages put values under the wrong names](bugs/cql/paging-wrong-columns.md)
 - [Reads of a small column failed while the row's large set was being replaced](bugs/cql/read-failure-large-set.md)
+- [Removed collection elements blocked all conditional writes to a small row](bugs/cql/removed-elements-block-conditions.md)
 - [A live row was missing from count(*), DISTINCT and narrow SELECTs](bugs/cql/row-missing-exact-clustering.md)
 - [Steady expiries starved a partition's conditional statements](bugs/cql/steady-expiry-starves-conditions.md)
 - [`requests.timeout` applied per attempt](bugs/cql/timeout-per-attempt.md)
@@ -231,6 +236,7 @@
 - [After a long stall of the log, rounds skipped a write for good](bugs/disk-faults/stalled-log-skips-write.md)
 - [Schema changes on full disks used up the standby files](bugs/disk-faults/standby-files-run-out.md)
 - [One unreadable sector prevented the start, without naming a file](bugs/disk-faults/unreadable-sector.md)
+- [A replica whose disk hung ran out of memory under conditional writes](bugs/disk-faults/votes-exhaust-heap.md)
 
 ## bugs/disk-proofs
 
@@ -279,6 +285,7 @@
 - [Node.js stored values encoded by another type](bugs/drivers/nodejs-wrong-variable-types.md)
 - [Python abandoned a node that had refused a login](bugs/drivers/python-abandons-node.md)
 - [Recipes of the manual lost data](bugs/drivers/recipes-lose-data.md)
+- [A rolling restart failed conditional writes with an unknown outcome](bugs/drivers/restart-fails-conditional-writes.md)
 - [Open sessions kept a node's old rack](bugs/drivers/set-rack-without-event.md)
 
 ## bugs/limits
@@ -356,9 +363,11 @@
 - [Deleted rows of a cached wide partition returned after a purge](bugs/replication/deleted-rows-return.md)
 - [An emptied cell read as a zero-length value after the clocks stepped back](bugs/replication/emptied-cell-revived.md)
 - [`status --require-converged` passed while copies lacked writes](bugs/replication/false-convergence-after-stop.md)
+- [Four ways in which a forwarded statement waited or timed out without a fault](bugs/replication/forwarded-statements-starve.md)
 - [Large rows delay repair (open)](bugs/replication/large-rows-delay-repair.md)
 - [After lowering the factor to one, a drop did not wait for the three current replicas](bugs/replication/lowered-factor-skips-adoption.md)
 - [Lowering a grace period left a backdated batch partial](bugs/replication/lowered-grace-leaves-batch-partial.md)
+- [Statements kept going to the one replica that reached no quorum](bugs/replication/proposer-without-quorum.md)
 - [The purge fence fell behind earlier writes after a stop of all nodes](bugs/replication/purge-fence-recedes-after-stop.md)
 - [With fewer nodes than the factor, quorums shrank while ranges moved](bugs/replication/quorum-shrinks-during-move.md)
 - [A failed read repair blamed a restart](bugs/replication/read-repair-failure-unnamed.md)

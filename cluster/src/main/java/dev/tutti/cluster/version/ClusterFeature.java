@@ -6,11 +6,15 @@ package dev.tutti.cluster.version;
  * different moments. A constant is deleted, with its fallback, when the compatibility floor reaches its version.
  */
 public enum ClusterFeature {
-    ;
+    /** The proposer of a conditional update asks its coordinator whether that still waits. */
+    ORIGIN_CONFIRMATIONS(6),
+    /** A Paxos proposal on a partition has an id, which a round that finishes it records. */
+    PROPOSAL_IDS(6),
+    /** An acceptor reports only the highest timestamp of a row's removed collection elements. */
+    OMITTED_ELEMENT_TOMBSTONES(6);
 
     private final int minProtocolVersion;
 
-    @SuppressWarnings("UnusedMethod")
     ClusterFeature(int minProtocolVersion) {
         this.minProtocolVersion = minProtocolVersion;
     }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param repairedHlcTime a range watermark known before the read began. Dead atoms with an HLC time at or below it are
  *     omitted, since every replica has applied them. The coordinator sets it.
  * @param hashedHlcTime at least repairedHlcTime. Dead atoms above that and up to this are omitted too, and summed into
- *     {@link ReadResult#omittedHash}.
+ *     {@link ReadResult#omittedHash}. Only {@link #withoutRemovedElements} sets it below repairedHlcTime.
  * @param unselectedColumnMask has the bit of each column, by its id modulo 64, whose large values are returned empty.
  *     Their atoms remain as far as they decide whether a row exists; see {@link ReadResult#rows}.
  * @param lastKeyColumnId cells of columns up to this one only restate a row's key, and do not make it exist. The
@@ -101,6 +101,18 @@ public record ReadCommand(
 
     public boolean hashesAtoms() {
         return hashedHlcTime > repairedHlcTime;
+    }
+
+    /**
+     * Returns a command whose result has all tombstones, but only the first dead collection element of each row. {@link
+     * ReadResult#omittedHash} is then the highest timestamp of the others, or 0. Such results can be compared, but not merged.
+     */
+    public ReadCommand withoutRemovedElements() {
+        return withVisibility(hiddenColumnIds, Long.MAX_VALUE, Long.MIN_VALUE);
+    }
+
+    public boolean omitsRemovedElements() {
+        return repairedHlcTime == Long.MAX_VALUE && hashedHlcTime == Long.MIN_VALUE;
     }
 
     public ReadCommand withVisibility(List<Integer> newHiddenColumnIds, long newRepairedHlcTime) {

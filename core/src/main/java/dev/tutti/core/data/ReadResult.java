@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *     reversed), and may hold fewer live rows than the limit, even none: continue with {@link ReadCommand#resumeAt}.
  * @param isAtWorkLimit whether {@link ReadCommand#workLimitBytes} stopped a replica before the row limit did
  * @param omittedHash the sum of the hashes of the atoms that {@link ReadCommand#hashedHlcTime} omits. Answers may be
- *     merged only if theirs are equal, which proves that each replica has applied what the others omit.
+ *     merged only if theirs are equal, which proves that each replica has applied what the others omit. See
+ *     also {@link ReadCommand#withoutRemovedElements}.
  * @param oversizeBytes if not 0, storage built no result, because it takes about this much and {@link
  *     ReadCommand#reservedBytes} or {@link ReadResultBuilder#MAX_ANSWER_BYTES} is less. Never sent to a coordinator.
  */

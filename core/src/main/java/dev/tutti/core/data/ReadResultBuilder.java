@@ -50,6 +50,7 @@ public final class ReadResultBuilder {
     private ReadCommand command = new ReadCommand(PartitionKey.of(0, Bytes.EMPTY), List.of(), false, 0, 0);
     private @Nullable FragmentSource fragments;
     private boolean hasHiddenColumns;
+    private boolean omitsRemovedElements;
     private int workFactor;
     private int maxUnselectedBytes;
 
@@ -63,6 +64,7 @@ public final class ReadResultBuilder {
     private boolean isRowLive;
     private boolean isRowProven;
     private boolean isRowPartial;
+    private boolean hasRemovedElement;
     private long unselectedBytes;
     private long headerLength;
     private int headerRowCount;
@@ -70,6 +72,7 @@ public final class ReadResultBuilder {
     private int omittedRowCount;
     private long omittedValueBytes;
     private long omittedHash;
+    private long maxRemovedElementTimestamp;
     private int liveRowCount;
     private byte @Nullable [] boundary;
 
@@ -92,6 +95,8 @@ public final class ReadResultBuilder {
         droppedBytes = 0;
         command = newCommand;
         hasHiddenColumns = !command.hiddenColumnIds().isEmpty();
+        omitsRemovedElements = command.omitsRemovedElements();
+        maxRemovedElementTimestamp = 0;
         workFactor = Math.ceilDiv(command.workLimitBytes(), MAX_RESULT_BYTES);
         output.clear();
         run.clear();
@@ -206,6 +211,9 @@ public final class ReadResultBuilder {
         if (isOversize()) {
             return new ReadResult(Bytes.EMPTY, null, false, 0, (int) getSizeBytes());
         }
+        if (omitsRemovedElements) {
+            omittedHash = maxRemovedElementTimestamp;
+        }
         if (output.length() == 0 && boundary == null && omittedHash == 0) {
             return ReadResult.EMPTY;
         }
@@ -268,7 +276,7 @@ public final class ReadResultBuilder {
     }
 
     private boolean appendVisibleAtoms(RowCursor row) {
-        if (row.isFragment() || hasHiddenColumns || mayBePartial(row)) {
+        if (row.isFragment() || hasHiddenColumns || omitsRemovedElements || mayBePartial(row)) {
             return rewriteRow(row);
         }
         boolean isLive = false;
@@ -331,6 +339,7 @@ public final class ReadResultBuilder {
         isRowLive = false;
         isRowProven = false;
         isRowPartial = false;
+        hasRemovedElement = false;
         unselectedBytes = 0;
         long keyHash = command.hashesAtoms() ? firstEntry.computeKeyHash() : 0;
         for (RowCursor entry = firstEntry; entry != null; entry = findNextFragment(entry)) {
@@ -352,6 +361,15 @@ public final class ReadResultBuilder {
         if (isOmitted(atom)) {
             omittedHash += command.hashesAtom(atom) ? atom.computeHash(keyHash) : 0;
             return atom.next();
+        }
+        if (omitsRemovedElements && atom.hasPath() && !atom.isLive(command.nowSeconds())) {
+            // The first one stays, or storage would remember the row as omitted, and later reads would miss its
+            // timestamps.
+            if (hasRemovedElement) {
+                maxRemovedElementTimestamp = Math.max(maxRemovedElementTimestamp, atom.timestamp());
+                return atom.next();
+            }
+            hasRemovedElement = true;
         }
         if (isUnselected && isRowProven && unselectedBytes >= maxUnselectedBytes) {
             isRowPartial = true;

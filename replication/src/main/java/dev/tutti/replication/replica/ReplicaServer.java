@@ -79,6 +79,11 @@ public final class ReplicaServer {
         shard.transport().setHandler(MessageType.READ_REQUEST, this::handleRead);
     }
 
+    /** Returns the time after which a response of byteCount, for which its connection had no room, is sent again. */
+    public static long computeResendDelayNanos(int byteCount) {
+        return MIN_RESEND_DELAY_NANOS + byteCount;
+    }
+
     /** A request of a protocol that builds on {@link Replica}. */
     public interface Operation {
         PartitionKey key();
@@ -94,9 +99,9 @@ public final class ReplicaServer {
             Fence fence = Fence.readFrom(payload);
             Operation operation = decoder.apply(payload);
             if (mustAwaitEpoch(fence, operation.key(), sender)) {
-                runAfterFetch(fence, responder, () -> operation.run(fence, responder));
+                runAfterFetch(fence, responder, () -> operation.run(fence, new LargeRead(responder)));
             } else {
-                operation.run(fence, responder);
+                operation.run(fence, new LargeRead(responder));
             }
         });
     }
@@ -254,7 +259,10 @@ public final class ReplicaServer {
         }
     }
 
-    /** A read whose result is reserved from before it starts until the connection to its coordinator has room for it. */
+    /**
+     * A read whose result is reserved from before it starts until the connection to its coordinator has room for it. The
+     * result of an {@link Operation} is reserved only once it has to wait.
+     */
     private final class LargeRead implements ReplicaResponder {
         private final RemoteResponder responder;
         private final Reservation reservation = shard.loop().getMemory().createReservation(MemoryPool.REPLICA);
@@ -286,9 +294,11 @@ public final class ReplicaServer {
         public void respond(ReplicaStatus status, long detail, ReadResult result) {
             if (responder.trySend(status, detail, result) || result.rows().length == 0 || isOverdue()) {
                 reservation.release();
-            } else {
+            } else if (reservation.getByteCount() > 0 || reservation.tryResize(result.rows().length)) {
                 shard.loop()
-                        .schedule(MIN_RESEND_DELAY_NANOS + result.rows().length, () -> respond(status, detail, result));
+                        .schedule(computeResendDelayNanos(result.rows().length), () -> respond(status, detail, result));
+            } else {
+                respond(ReplicaStatus.OVERLOADED, 0);
             }
         }
 

@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Clients with skewed clocks that take and release a few registers by conditional updates, and read them at SERIAL,
- * through random nodes. Their table is sometimes truncated or dropped. {@link RegisterHistory} checks the results.
+ * through random nodes. The network delivers some updates seconds late. Their table is sometimes truncated or dropped. {@link RegisterHistory} checks the results.
  */
 public final class TransactionWorkload {
     private static final Logger LOGGER = LoggerFactory.getLogger(TransactionWorkload.class);
@@ -40,6 +40,13 @@ public final class TransactionWorkload {
     private static final int OPERATIONS_PER_DELETION = 400;
     private static final int OPERATIONS_PER_HEARTBEAT = 40;
     private static final long MAX_CLIENT_SKEW_MICROS = TimeUnit.MILLISECONDS.toMicros(500);
+    private static final int OPERATIONS_PER_LATE_UPDATE = 12;
+    private static final long MIN_DELIVERY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
+    private static final long MAX_DELIVERY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(14);
+
+    /** The shortest default of a driver. The client may send its next update then. */
+    private static final long DRIVER_TIMEOUT_MICROS = TimeUnit.MILLISECONDS.toMicros(600);
+
     private static final int NO_TABLE = 0;
 
     /** A table id is replaced by TRUNCATE, and its registers start anew. */
@@ -54,9 +61,9 @@ public final class TransactionWorkload {
     private final Map<Integer, RegisterHistory.Update> possibleUpdatesById = new HashMap<>();
     private final Map<Integer, Register> registersByAppliedId = new HashMap<>();
     private final Map<Integer, Integer> lastHoldersByKey = new HashMap<>();
+    private final Map<Register, Long> maxAppliedTimestampsByRegister = new HashMap<>();
     private int operationCount;
     private int pendingCount;
-    private boolean hadClockFault;
     private boolean isRunning;
 
     public TransactionWorkload(SimulatedCluster cluster) {
@@ -110,12 +117,6 @@ public final class TransactionWorkload {
     private void scheduleOperations() {
         cluster.getSimulation().schedule((long) (random.nextExponential() * meanIntervalNanos), () -> {
             if (isRunning) {
-                // Half of a clock's allowed offset keeps any two within that of each other.
-                long toleranceMicros = TimeUnit.MICROSECONDS.convert(
-                                cluster.getLayout().settings().cluster().maxClockOffset())
-                        / 2;
-                hadClockFault |= cluster.getNodes().stream()
-                        .anyMatch(node -> Math.abs(node.getMachine().getClock().getOffsetMicros()) > toleranceMicros);
                 int key = drawKey();
                 for (int count = random.nextInt(5) == 0 ? random.nextInt(2, 6) : 1; count > 0; count--) {
                     cluster.drawNode(SimulatedNode::isServing).ifPresent(node -> sendOperation(node, key));
@@ -144,9 +145,25 @@ public final class TransactionWorkload {
             writeHeartbeat(node, key);
         } else if (random.nextInt(3) == 0) {
             var _ = readRegister(node, key);
+        } else if (random.nextInt(OPERATIONS_PER_LATE_UPDATE) == 0) {
+            sendLateUpdate(node, key);
         } else {
-            updateRegister(node, key);
+            int expectedHolder = random.nextInt(4) == 0 ? ANY_HOLDER : lastHoldersByKey.getOrDefault(key, NO_HOLDER);
+            updateRegister(node, key, expectedHolder, drawTimestamp(), false);
         }
+    }
+
+    private long drawTimestamp() {
+        return cluster.getTrueWallMicros() + random.nextLong(-MAX_CLIENT_SKEW_MICROS, MAX_CLIENT_SKEW_MICROS);
+    }
+
+    private void sendLateUpdate(SimulatedNode node, int key) {
+        long timestamp = drawTimestamp();
+        cluster.getSimulation().schedule(random.nextLong(MIN_DELIVERY_DELAY_NANOS, MAX_DELIVERY_DELAY_NANOS), () -> {
+            if (isRunning && node.isServing() && getTableId(node.getMetadata()) != NO_TABLE) {
+                updateRegister(node, key, ANY_HOLDER, timestamp, true);
+            }
+        });
     }
 
     private void administer(SimulatedNode node, String text) {
@@ -161,9 +178,8 @@ public final class TransactionWorkload {
         var _ = execute(node, text, client -> client.execute(ConsistencyLevel.ONE, text), _ -> {});
     }
 
-    private void updateRegister(SimulatedNode node, int key) {
+    private void updateRegister(SimulatedNode node, int key, int expectedHolder, long timestamp, boolean isLate) {
         int id = ++operationCount;
-        int expectedHolder = random.nextInt(4) == 0 ? ANY_HOLDER : lastHoldersByKey.getOrDefault(key, NO_HOLDER);
         var update =
                 new RegisterHistory.Update(id, expectedHolder, random.nextInt(3) == 0 ? NO_HOLDER : id, getNowNanos());
         possibleUpdatesById.put(id, update);
@@ -174,9 +190,10 @@ public final class TransactionWorkload {
                         id,
                         key,
                         expectedHolder == ANY_HOLDER ? "!= -1" : "= " + formatHolder(expectedHolder));
-        long timestamp = cluster.getTrueWallMicros() + random.nextLong(-MAX_CLIENT_SKEW_MICROS, MAX_CLIENT_SKEW_MICROS);
         ConsistencyLevel consistency = random.nextInt(10) == 0 ? ConsistencyLevel.ALL : ConsistencyLevel.QUORUM;
         var register = new Register(getTableId(node.getMetadata()), key);
+        boolean isOvertaken = isLate
+                && maxAppliedTimestampsByRegister.getOrDefault(register, 0L) >= timestamp + DRIVER_TIMEOUT_MICROS;
         var _ = execute(node, text, client -> client.execute(consistency, text, timestamp), response -> {
             boolean isUnknown =
                     response.error() == ErrorCode.WRITE_TIMEOUT || response.error() == ErrorCode.WRITE_FAILURE;
@@ -187,7 +204,10 @@ public final class TransactionWorkload {
             if (!isCurrent(register, node)) {
                 return;
             }
-            if (isApplied) {
+            if (isApplied && isOvertaken) {
+                throw new AssertionError("a late conditional update was applied after a later one: " + text);
+            } else if (isApplied) {
+                maxAppliedTimestampsByRegister.merge(register, timestamp, Math::max);
                 registersByAppliedId.put(id, register);
                 observe(
                         register,
@@ -199,7 +219,7 @@ public final class TransactionWorkload {
                         register,
                         holder,
                         new RegisterHistory.NotApplied(expectedHolder, holder, update.startNanos(), getNowNanos()));
-            } else if (isUnknown && !hadClockFault && response.message().startsWith("The outcome")) {
+            } else if (isUnknown && response.message().startsWith("The outcome")) {
                 observe(register, expectedHolder, new RegisterHistory.TimedOut(id, update.startNanos(), getNowNanos()));
             }
         });

@@ -13,9 +13,12 @@ import dev.tutti.replication.request.RequestFailure;
  * The messages between a {@link StatementForwarder} and a {@link ForwardingServer}.
  *
  * <pre>
- * request   requestId (8 bytes), sessionId (8), sequence (8), deadlineMicros (8), {@link ForwardedStatement}
+ * request   requestId (8 bytes), sessionId (8), sequence (8), deadlineMicros (8), {@link ForwardedStatement},
+ *           and the byte 1 if the update needs {@link StatementOrigin#confirmWaiting}
  * response  requestId (8), the epoch since which the replica's schema and roles are unchanged (varint),
  *           0 and the sized result, or the kind of {@link RequestFailure} and its components
+ * origin request   requestId (8), confirmationId (8)
+ * origin response  confirmationId (8), whether the coordinator still waits (1)
  * </pre>
  */
 final class ForwardingProtocol {

@@ -8,17 +8,22 @@ import dev.tutti.cluster.schema.CoordinatorTimestamps;
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.data.Tokens;
+import dev.tutti.core.memory.MemoryPool;
+import dev.tutti.core.memory.Reservation;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.MessageType;
 import dev.tutti.replication.ShardContext;
+import dev.tutti.replication.replica.ReplicaServer;
 import dev.tutti.replication.replica.ReplicaStatus;
 import dev.tutti.replication.request.ForwardedStatement;
-import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,25 +34,43 @@ import org.jspecify.annotations.Nullable;
 public final class ForwardingServer {
     public static final RequestFailure OUTDATED_PLAN =
             new RequestFailure.OutdatedPlan("the table or the roles have changed since the statement was planned");
+    /** The update has had no effect, and the coordinator sends it again if it still waits. */
+    public static final RequestFailure UNCONFIRMED = new RequestFailure.Overloaded(
+            "the statement was not executed: its coordinator has not confirmed it in time");
+
     private static final RequestFailure UNREADY =
             new RequestFailure.NotCoordinating(ReplicaStatus.NOT_READY.getDescription());
     /** The message may be a duplicate of one that an earlier start has executed. */
-    private static final RequestFailure RESTARTED =
+    static final RequestFailure RESTARTED =
             new RequestFailure.TimedOut(1, 0, "the replica to which the statement was forwarded has restarted");
+
+    private static final RequestFailure NO_MEMORY = new RequestFailure.Overloaded(
+            "the replica to which the statement was forwarded has no memory for further statements");
+
+    /** About the size of the objects that hold a statement in a handler's queue. */
+    private static final int STATEMENT_OVERHEAD_BYTES = 512;
+
+    private static final long MAX_RESEND_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final ShardContext shard;
     private final long sessionId;
     private final CoordinatorTimestamps coordinatorTimestamps;
-    private final Map<ForwardedStatement.Kind, ForwardedHandler> handlers =
+    private final Map<ForwardedStatement.Kind, ConfirmingHandler> handlers =
             new EnumMap<>(ForwardedStatement.Kind.class);
     private final Map<Endpoint, ReplayWindow> windows = new HashMap<>();
+    private final Long2ObjectHashMap<Consumer<Boolean>> listenersByConfirmationId = new Long2ObjectHashMap<>();
     private final ByteWriter message = new ByteWriter();
+
+    /** Starts at a random value, so that a response to an earlier start of this node confirms nothing. */
+    private long nextConfirmationId;
 
     public ForwardingServer(ShardContext shard) {
         this.shard = shard;
         sessionId = shard.loop().getRandom().nextLong();
+        nextConfirmationId = sessionId;
         coordinatorTimestamps = shard.cluster().getSchemaChanges().createCoordinatorTimestamps();
         shard.transport().setHandler(MessageType.FORWARD_REQUEST, this::handleRequest);
+        shard.transport().setHandler(MessageType.ORIGIN_RESPONSE, this::handleConfirmation);
         shard.rpc()
                 .register(
                         ForwardingProtocol.OPEN,
@@ -56,6 +79,10 @@ public final class ForwardingServer {
     }
 
     public void setHandler(ForwardedStatement.Kind kind, ForwardedHandler handler) {
+        handlers.put(kind, handler::execute);
+    }
+
+    public void setConfirmingHandler(ForwardedStatement.Kind kind, ConfirmingHandler handler) {
         handlers.put(kind, handler);
     }
 
@@ -87,7 +114,11 @@ public final class ForwardingServer {
         }
         long deadlineMicros = payload.readLong();
         ForwardedStatement statement = ForwardedStatement.readFrom(payload);
-        if (statement.kind().isWrite()
+        responder.needsConfirmation = payload.hasRemaining() && payload.readBoolean();
+        // A handler holds the body and its decoded form.
+        if (!responder.reservation.tryResize(STATEMENT_OVERHEAD_BYTES + 2L * statement.body().length)) {
+            responder.onFailure(NO_MEMORY);
+        } else if (statement.kind().isWrite()
                 && !coordinatorTimestamps.admitWrite(
                         sender.address(),
                         statement.key().tableId(),
@@ -103,14 +134,21 @@ public final class ForwardingServer {
         }
     }
 
-    void execute(ForwardedStatement statement, long deadlineMicros, RequestCallback<byte[]> callback) {
+    private void handleConfirmation(Endpoint sender, ByteReader payload) {
+        Consumer<Boolean> listener = listenersByConfirmationId.remove(payload.readLong());
+        if (listener != null) {
+            listener.accept(payload.readBoolean());
+        }
+    }
+
+    void execute(ForwardedStatement statement, long deadlineMicros, StatementOrigin callback) {
         ClusterMetadata metadata = shard.metadata().get();
         RequestFailure refusal = statement.plannedEpoch() > metadata.getEpoch() ? UNREADY : checkPlan(shard, statement);
         if (refusal != null) {
             callback.onFailure(refusal);
             return;
         }
-        ForwardedHandler handler = handlers.get(statement.kind());
+        ConfirmingHandler handler = handlers.get(statement.kind());
         int keyspaceId =
                 requireNonNull(metadata.getTable(statement.key().tableId())).keyspaceId();
         int range = Tokens.getRange(statement.key().token(), metadata.getRangeCount());
@@ -121,9 +159,14 @@ public final class ForwardingServer {
         }
     }
 
-    private final class Responder implements RequestCallback<byte[]> {
+    private final class Responder implements StatementOrigin {
         private final Endpoint coordinator;
         private final long requestId;
+        private final Reservation reservation = shard.loop().getMemory().createReservation(MemoryPool.FORWARDED);
+        /** False while the cluster has a coordinator that cannot confirm. Only the deadline then stops a late update. */
+        private boolean needsConfirmation;
+
+        private long confirmationId = nextConfirmationId++;
 
         Responder(Endpoint coordinator, long requestId) {
             this.coordinator = coordinator;
@@ -131,15 +174,43 @@ public final class ForwardingServer {
         }
 
         @Override
+        public void confirmWaiting(Consumer<Boolean> listener) {
+            if (!needsConfirmation) {
+                listener.accept(true);
+                return;
+            }
+            listenersByConfirmationId.remove(confirmationId);
+            confirmationId = nextConfirmationId++;
+            listenersByConfirmationId.put(confirmationId, listener);
+            message.clear().writeLong(requestId).writeLong(confirmationId);
+            var _ = shard.transport().send(coordinator, MessageType.ORIGIN_REQUEST, message);
+        }
+
+        @Override
         public void onSuccess(byte[] result) {
+            sendResult(result, shard.getMonotonicNanos() + MAX_RESEND_NANOS);
+        }
+
+        /** The connection may have no room for a large result until it has sent earlier ones. */
+        private void sendResult(byte[] result, long deadlineNanos) {
             ForwardingProtocol.writeSuccess(beginMessage(), result);
-            sendMessage();
+            if (trySendMessage()
+                    || shard.getMonotonicNanos() - deadlineNanos > 0
+                    || !reservation.tryResize(STATEMENT_OVERHEAD_BYTES + result.length)) {
+                release();
+            } else {
+                shard.loop()
+                        .schedule(
+                                ReplicaServer.computeResendDelayNanos(result.length),
+                                () -> sendResult(result, deadlineNanos));
+            }
         }
 
         @Override
         public void onFailure(RequestFailure failure) {
             ForwardingProtocol.writeFailure(beginMessage(), failure);
-            sendMessage();
+            var _ = trySendMessage();
+            release();
         }
 
         private ByteWriter beginMessage() {
@@ -148,9 +219,15 @@ public final class ForwardingServer {
                     .writeVarLong(shard.metadata().getDefinitionEpoch());
         }
 
-        private void sendMessage() {
-            var _ = shard.transport().send(coordinator, MessageType.FORWARD_RESPONSE, message);
+        private boolean trySendMessage() {
+            boolean isSent = shard.transport().send(coordinator, MessageType.FORWARD_RESPONSE, message);
             message.clear();
+            return isSent;
+        }
+
+        private void release() {
+            listenersByConfirmationId.remove(confirmationId);
+            reservation.release();
         }
     }
 }

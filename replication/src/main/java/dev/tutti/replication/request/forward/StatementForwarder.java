@@ -6,6 +6,7 @@ import dev.tutti.cluster.NodeStatus;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.time.ClusterClock;
+import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.data.Tokens;
@@ -26,13 +27,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends each statement to a live replica of its partition. It turns to another only if the first has certainly not
- * executed the statement, or if that is a read. Silence is an unknown outcome, which is reported once the statement's deadline has passed on
- * every correct clock. Confined to the shard's event loop.
+ * executed the statement, or if that is a read. A conditional update is not executed before this class has confirmed that
+ * it still waits. Other silence is an unknown outcome, which is reported once the statement's deadline has passed on every
+ * correct clock. Confined to the shard's event loop.
  */
 public final class StatementForwarder {
     /** A replica is asked whether it still answers after this part of the timeout. */
@@ -73,6 +76,7 @@ public final class StatementForwarder {
         maxWaitNanos = context.timeoutNanos + TimeUnit.MICROSECONDS.toNanos(2 * maxClockOffsetMicros);
         requests = new SequenceTable<>(shard.loop().getRandom().nextLong(Long.MAX_VALUE / 2));
         shard.transport().setHandler(MessageType.FORWARD_RESPONSE, this::handleResponse);
+        shard.transport().setHandler(MessageType.ORIGIN_REQUEST, this::handleOriginRequest);
         shard.transport().addDisconnectListener(endpoint -> {
             ForwardingSession session = sessions.get(endpoint);
             if (session != null) {
@@ -95,9 +99,15 @@ public final class StatementForwarder {
                     "the coordinator has reached its limit of " + requests.size() + " forwarded statements in flight"));
         } else {
             scheduleSweep();
-            long deadlineMicros = nowMicros - TimeUnit.NANOSECONDS.toMicros(ageNanos) + deadlineDelayMicros;
-            new Request(statement, deadlineMicros, callback).dispatch();
+            long remainingMicros = deadlineDelayMicros - TimeUnit.NANOSECONDS.toMicros(ageNanos);
+            new Request(statement, nowMicros + remainingMicros, remainingMicros, callback).dispatch();
         }
+    }
+
+    private void handleOriginRequest(Endpoint sender, ByteReader payload) {
+        Request request = requests.get(payload.readLong());
+        message.clear().writeLong(payload.readLong()).writeBoolean(request != null && request.tryConfirm());
+        var _ = shard.transport().send(sender, MessageType.ORIGIN_RESPONSE, message);
     }
 
     private void handleResponse(Endpoint sender, ByteReader payload) {
@@ -155,9 +165,12 @@ public final class StatementForwarder {
     }
 
     /** Has a new id for each replica that it tries, so that a duplicate of one's refusal is not taken for the next's. */
-    private final class Request implements RequestCallback<byte[]> {
+    private final class Request implements StatementOrigin {
         private final ForwardedStatement statement;
         private final long deadlineMicros;
+        /** The time from startNanos to the deadline. */
+        private final long remainingMicros;
+
         private final RequestCallback<byte[]> callback;
         private final long startNanos = shard.getMonotonicNanos();
         private final int partitionSlot;
@@ -170,8 +183,17 @@ public final class StatementForwarder {
         private @Nullable ForwardingSession session;
 
         private boolean hasCheckedSession;
+        /** Whether target cannot have executed the statement, and never will once this request has another id. */
+        private boolean awaitsConfirmation;
+        /** The refusal of a replica that reaches too few others, or null. */
+        private @Nullable RequestFailure unavailability;
 
-        Request(ForwardedStatement statement, long deadlineMicros, RequestCallback<byte[]> callback) {
+        Request(
+                ForwardedStatement statement,
+                long deadlineMicros,
+                long remainingMicros,
+                RequestCallback<byte[]> callback) {
+            this.remainingMicros = remainingMicros;
             this.statement = statement;
             this.deadlineMicros = deadlineMicros;
             this.callback = callback;
@@ -190,21 +212,24 @@ public final class StatementForwarder {
             session = null;
             hasCheckedSession = false;
             ClusterMetadata metadata = shard.metadata().refresh();
-            TableMetadata table = metadata.getTable(statement.key().tableId());
-            if (table == null) {
-                onFailure(ForwardingServer.OUTDATED_PLAN);
+            awaitsConfirmation = statement.kind() == ForwardedStatement.Kind.CONDITIONAL_UPDATE
+                    && metadata.isEnabled(ClusterFeature.ORIGIN_CONFIRMATIONS);
+            Route route = findRoute(metadata);
+            if (route == null) {
+                fail(ForwardingServer.OUTDATED_PLAN);
                 return;
             }
-            Route route = context.routes.getRoute(
-                    table.keyspaceId(), Tokens.getRange(statement.key().token(), metadata.getRangeCount()));
             int aliveMask = context.peerHealth.findAliveMask(route);
             int slot = selectReplica(route, aliveMask);
             if (slot == Route.NO_SLOT) {
                 int requiredCount = route.getPolicy(ConsistencyLevel.QUORUM)
                         .getLimitingGroup(0)
                         .requiredCount();
-                onFailure(new RequestFailure.Unavailable(
-                        requiredCount, 0, "No live replica of the partition can execute the statement" + lastRefusal));
+                String description = "No live replica of the partition can execute the statement" + lastRefusal;
+                fail(
+                        unavailability == null
+                                ? new RequestFailure.Unavailable(requiredCount, 0, description)
+                                : unavailability);
                 return;
             }
             target = route.peers[slot].endpoint;
@@ -217,6 +242,22 @@ public final class StatementForwarder {
             } else {
                 send(getSession(target));
             }
+        }
+
+        /** Returns null if the table no longer exists. */
+        private @Nullable Route findRoute(ClusterMetadata metadata) {
+            TableMetadata table = metadata.getTable(statement.key().tableId());
+            return table == null
+                    ? null
+                    : context.routes.getRoute(
+                            table.keyspaceId(), Tokens.getRange(statement.key().token(), metadata.getRangeCount()));
+        }
+
+        private boolean reachesQuorum() {
+            Route route = findRoute(shard.metadata().get());
+            return route != null
+                    && route.checkAvailability(ConsistencyLevel.QUORUM, context.peerHealth.findAliveMask(route))
+                            == null;
         }
 
         /**
@@ -246,7 +287,8 @@ public final class StatementForwarder {
                     notServingSlot = notServingSlot == Route.NO_SLOT ? slot : notServingSlot;
                 }
             }
-            return notServingSlot == Route.NO_SLOT ? unresponsiveSlot : notServingSlot;
+            // Waiting for an unresponsive replica would turn a prompt refusal into a timeout.
+            return notServingSlot == Route.NO_SLOT && unavailability == null ? unresponsiveSlot : notServingSlot;
         }
 
         private void send(ForwardingSession targetSession) {
@@ -256,6 +298,9 @@ public final class StatementForwarder {
             }
             targetSession.writeHeader(message.clear().writeLong(id));
             statement.writeTo(message.writeLong(deadlineMicros));
+            if (awaitsConfirmation) {
+                message.writeBoolean(true);
+            }
             boolean isSent = shard.transport().send(targetSession.endpoint, MessageType.FORWARD_REQUEST, message);
             message.clear();
             if (isSent) {
@@ -274,8 +319,7 @@ public final class StatementForwarder {
                 if (wasUnresponsive && targetSession.isUnresponsive()) {
                     tryNextReplica(ReplicaStatus.UNREACHABLE.getDescription());
                 } else {
-                    requests.remove(id);
-                    dispatch();
+                    dispatchAgain();
                 }
             }));
         }
@@ -285,8 +329,29 @@ public final class StatementForwarder {
             lastRefusal = ": replica " + refusingReplica.address() + " refused it with: " + refusal;
             refusingReplicas = Stream.concat(refusingReplicas.stream(), Stream.of(refusingReplica))
                     .toList();
+            dispatchAgain();
+        }
+
+        private void dispatchAgain() {
             requests.remove(id);
             dispatch();
+        }
+
+        /** Returns whether the statement may be sent again although target has not refused it. */
+        private boolean isRepeatable() {
+            return awaitsConfirmation || !statement.kind().isWrite();
+        }
+
+        /** The deadline is judged by this node's monotonic clock too, so that it holds if the replica's clock is behind. */
+        boolean tryConfirm() {
+            awaitsConfirmation = false;
+            return !isFinished()
+                    && TimeUnit.NANOSECONDS.toMicros(shard.getMonotonicNanos() - startNanos) <= remainingMicros;
+        }
+
+        @Override
+        public void confirmWaiting(Consumer<Boolean> listener) {
+            listener.accept(tryConfirm());
         }
 
         void checkAge(long ageNanos) {
@@ -301,9 +366,9 @@ public final class StatementForwarder {
                         0,
                         "replica " + requireNonNull(target).address()
                                 + ", which executes the statement, has not answered before the timeout"));
-            } else if (session != null
-                    && session.isUnresponsive()
-                    && !statement.kind().isWrite()) {
+            } else if (session != null && session.isUnresponsive() && awaitsConfirmation) {
+                dispatchAgain();
+            } else if (session != null && session.isUnresponsive() && isRepeatable()) {
                 tryNextReplica(ReplicaStatus.UNREACHABLE.getDescription());
             }
         }
@@ -334,10 +399,24 @@ public final class StatementForwarder {
                 tryNextReplica(failure.message());
                 return;
             }
+            if (failure instanceof RequestFailure.Unavailable && reachesQuorum()) {
+                unavailability = failure;
+                tryNextReplica(failure.message());
+                return;
+            }
             // The replica may have restarted without a disconnect that this shard has noticed.
             if (session != null && failure.isOutcomeUnknown()) {
                 session.close();
             }
+            if (failure.equals(ForwardingServer.UNCONFIRMED)
+                    || (failure.equals(ForwardingServer.RESTARTED) && isRepeatable())) {
+                dispatchAgain();
+            } else {
+                fail(failure);
+            }
+        }
+
+        private void fail(RequestFailure failure) {
             finish();
             callback.onFailure(failure);
         }

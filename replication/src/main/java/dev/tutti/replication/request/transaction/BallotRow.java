@@ -8,6 +8,7 @@ import dev.tutti.core.data.AtomCursor;
 import dev.tutti.core.data.Atoms;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.RowKeys;
 import dev.tutti.core.data.RowListWriter;
@@ -22,8 +23,9 @@ import java.util.List;
  * <pre>
  * row tombstone    the commit marker: a QUORUM has every update that was decided up to this ballot
  * promise cell     no lower ballot is accepted
- * proposal cell    the accepted update's rows, which may be none
+ * proposal cell    the accepted {@link Proposal}
  * static row       an atom that expires at judgedSeconds; the commit marker does not cover it
+ * further rows     recovery records: a tombstone under the id of each proposal that a later round has committed
  * </pre>
  *
  * @param promisedBallot the highest of all three ballots
@@ -50,6 +52,34 @@ record BallotRow(long promisedBallot, long committedBallot, long acceptedBallot,
     /** The command omits no tombstone, whatever the watermark. */
     static ReadCommand createRead(PartitionKey ballotKey) {
         return new ReadCommand(ballotKey, SLICES, false, 1, 0);
+    }
+
+    /** Returns the recovery record of a proposal that the round of ballot has committed. */
+    static byte[] encodeRecoveryRecord(long proposalId, long ballot) {
+        var writer = new RowListWriter();
+        writer.beginRow(createRecoveryKey(proposalId));
+        writer.writeTombstone(Atoms.ROW_TOMBSTONE_COLUMN, null, ballot);
+        writer.endRow();
+        return writer.output().takeBytes();
+    }
+
+    static ReadCommand createRecoveryRead(PartitionKey key, long proposalId) {
+        return new ReadCommand(toBallotKey(key), List.of(RowSlice.ofRow(createRecoveryKey(proposalId))), false, 1, 0);
+    }
+
+    /** @param result answers {@link #createRecoveryRead} */
+    static boolean hasRecoveryRecord(ReadResult result) {
+        for (RowCursor row = new RowCursor().reset(result.rows()); row.next(); ) {
+            if (row.isRegular()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static byte[] createRecoveryKey(long proposalId) {
+        return RowKeys.createRegularKey(
+                new ByteWriter(Long.BYTES).writeLong(proposalId).array());
     }
 
     /** Returns the row that records a vote. */

@@ -27,6 +27,10 @@ final class BallotSettler implements InternalTableScanner.Listener {
     private final PartitionAcceptor acceptor;
     private final StatementForwarder forwarder;
     private final long timeoutNanos;
+
+    /** The sizes of the proposals are unknown, so this falls when a node has no memory for them. */
+    private int inFlightLimit = MAX_IN_FLIGHT_COUNT;
+
     private int inFlightCount;
     private boolean hasBacklog;
 
@@ -52,7 +56,7 @@ final class BallotSettler implements InternalTableScanner.Listener {
     }
 
     private void settleOpenBallots() {
-        int maxCount = MAX_IN_FLIGHT_COUNT - inFlightCount;
+        int maxCount = Math.max(0, inFlightLimit - inFlightCount);
         Map<PartitionKey, Long> ballots = acceptor.listOpenBallots(shard.getMonotonicNanos() - timeoutNanos, maxCount);
         hasBacklog = ballots.size() == maxCount;
         ballots.forEach(this::settle);
@@ -76,6 +80,7 @@ final class BallotSettler implements InternalTableScanner.Listener {
             @Override
             public void onSuccess(byte[] response) {
                 acceptor.closeBallots(key, ballot);
+                inFlightLimit = Math.min(inFlightLimit + 1, MAX_IN_FLIGHT_COUNT);
                 if (--inFlightCount == 0 && hasBacklog) {
                     shard.loop().executeBackground("settle ballots", BallotSettler.this::settleOpenBallots);
                 }
@@ -84,6 +89,7 @@ final class BallotSettler implements InternalTableScanner.Listener {
             @Override
             public void onFailure(RequestFailure failure) {
                 inFlightCount--;
+                inFlightLimit = failure.isOverload() ? Math.ceilDiv(inFlightLimit, 2) : inFlightLimit;
             }
         });
     }

@@ -14,6 +14,8 @@ import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.RowListWriter;
 import dev.tutti.core.data.Tokens;
+import dev.tutti.core.memory.MemoryPool;
+import dev.tutti.core.memory.Reservation;
 import dev.tutti.replication.ShardContext;
 import dev.tutti.replication.replica.Fence;
 import dev.tutti.replication.replica.Replica;
@@ -22,9 +24,12 @@ import dev.tutti.replication.replica.ReplicaResponder;
 import dev.tutti.replication.replica.ReplicaServer;
 import dev.tutti.replication.replica.ReplicaStatus;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +40,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionAcceptor {
     private static final int MAX_WAITING_VOTE_COUNT = 64;
+
+    /** About the size of the objects of one vote, here and in storage's queues. */
+    private static final int VOTE_OVERHEAD_BYTES = 1 << 10;
 
     /** A partition that has a vote in progress, or a ballot whose commit marker this acceptor has not seen. */
     private static final class Slot {
@@ -62,6 +70,7 @@ final class PartitionAcceptor {
     private final Replica replica;
     private final long timeoutNanos;
     private final Map<PartitionKey, Slot> slots = new HashMap<>();
+    private final Set<Slot> slotsWithWaitingVotes = new LinkedHashSet<>();
     private final RowListWriter rowWriter = new RowListWriter();
     private final ByteWriter replyBuffer = new ByteWriter();
 
@@ -69,6 +78,20 @@ final class PartitionAcceptor {
         this.shard = shard;
         this.replica = replica;
         this.timeoutNanos = timeoutNanos;
+    }
+
+    /** Refuses the votes that have waited for a request timeout, since their proposers have gone on without them. */
+    void expireWaitingVotes() {
+        long nowNanos = shard.getMonotonicNanos();
+        var expiredVotes = new ArrayList<ActiveVote>();
+        for (Slot slot : slotsWithWaitingVotes) {
+            Queue<ActiveVote> votes = requireNonNull(slot.waitingVotes);
+            while (!votes.isEmpty() && nowNanos - votes.element().startNanos >= timeoutNanos) {
+                expiredVotes.add(votes.remove());
+            }
+        }
+        slotsWithWaitingVotes.removeIf(slot -> requireNonNull(slot.waitingVotes).isEmpty());
+        expiredVotes.forEach(ActiveVote::refuseAsOverloaded);
     }
 
     ReplicaServer.Operation decodeOperation(ByteReader payload) {
@@ -123,8 +146,11 @@ final class PartitionAcceptor {
 
     /** One request, which receives the responses of its own reads and of its write. */
     private final class ActiveVote implements ReplicaServer.Operation, ReplicaResponder {
-        private final VoteMessage message;
         private final PartitionKey ballotKey;
+        private final Reservation reservation = shard.loop().getMemory().createReservation(MemoryPool.VOTE);
+        /** Lacks its proposal once storage has that, whose backlog has a limit of its own. */
+        private VoteMessage message;
+
         private @Nullable Fence fence;
         private @Nullable ReplicaResponder responder;
         /** Null once the next vote on the partition may start. */
@@ -152,6 +178,10 @@ final class PartitionAcceptor {
         public void run(Fence requestFence, ReplicaResponder requestResponder) {
             fence = requestFence;
             responder = requestResponder;
+            startNanos = shard.getMonotonicNanos();
+            if (!tryReserve(0)) {
+                return;
+            }
             if (message.step() == VoteMessage.Step.MARK) {
                 // A marker states a fact, so it depends on no other vote.
                 writeVote();
@@ -166,11 +196,26 @@ final class PartitionAcceptor {
             if (partition.waitingVotes == null) {
                 partition.waitingVotes = new ArrayDeque<>();
             }
-            if (partition.waitingVotes.size() < MAX_WAITING_VOTE_COUNT) {
+            if (partition.waitingVotes.size() >= MAX_WAITING_VOTE_COUNT) {
+                refuseAsOverloaded();
+            } else if (tryReserve(message.proposal().length)) {
                 partition.waitingVotes.add(this);
-            } else {
-                requestResponder.respond(ReplicaStatus.OVERLOADED, 0);
+                slotsWithWaitingVotes.add(partition);
             }
+        }
+
+        /** Reserves for the vote and for proposalBytes that it holds, or else refuses the vote and returns false. */
+        private boolean tryReserve(int proposalBytes) {
+            boolean isReserved =
+                    reservation.tryResize(VOTE_OVERHEAD_BYTES + message.estimateReadBytes() + proposalBytes);
+            if (!isReserved) {
+                refuseAsOverloaded();
+            }
+            return isReserved;
+        }
+
+        private void refuseAsOverloaded() {
+            finish(ReplicaStatus.OVERLOADED, 0, ReadResult.EMPTY);
         }
 
         private void begin(Slot partition) {
@@ -183,7 +228,7 @@ final class PartitionAcceptor {
                     && partition.promiseVersion == requireNonNull(fence).version()
                     && partition.promiseIncarnation == incarnation) {
                 writeVote();
-            } else {
+            } else if (tryReserve(message.proposal().length)) {
                 read(BallotRow.createRead(ballotKey));
             }
         }
@@ -215,6 +260,9 @@ final class PartitionAcceptor {
 
         private void handleBallots(BallotRow ballots) {
             if (message.step() == VoteMessage.Step.PREPARE) {
+                if (!tryReserve(ballots.proposal().length)) {
+                    return;
+                }
                 TableMetadata table = requireNonNull(
                         shard.metadata().get().getTable(message.key().tableId()));
                 long refusalHorizon = Math.max(
@@ -247,6 +295,10 @@ final class PartitionAcceptor {
                 slot.promisedBallot = BallotRow.NO_BALLOT;
             }
             var mutation = new Mutation(ballotKey, BallotRow.encodeVote(message, rowWriter));
+            if (message.step() == VoteMessage.Step.ACCEPT) {
+                message = message.withoutProposal();
+                reservation.forceResize(VOTE_OVERHEAD_BYTES);
+            }
             replica.write(requireNonNull(fence), mutation, mutation.assignHlcTime(message.hlcTime()), this);
         }
 
@@ -284,14 +336,19 @@ final class PartitionAcceptor {
                             : command.withColumns(command.unselectedColumnMask(), table.getLastKeyColumnId()));
         }
 
-        private void handleRows(ReadResult result) {
-            maxTimestamp = Math.max(maxTimestamp, PrepareReply.findMaxTimestamp(result.rows()));
+        private void handleRows(ReadResult stored) {
+            maxTimestamp = Math.max(maxTimestamp, PrepareReply.findMaxTimestamp(stored.rows()));
             VoteMessage.RowRead rowRead = message.reads().get(readIndex);
-            byte[] boundary = result.boundary();
+            byte[] boundary = stored.boundary();
+            ReadResult result = stored;
+            if (rowRead.command().omitsRemovedElements() && stored.omittedHash() != 0) {
+                maxTimestamp = Math.max(maxTimestamp, stored.omittedHash());
+                result = new ReadResult(stored.rows(), boundary, stored.isAtWorkLimit());
+            }
             if (rowRead.returnsRows() || boundary == null) {
                 addAnswer(rowRead.returnsRows() ? result : ReadResult.EMPTY, 0);
             } else if (shard.getMonotonicNanos() - startNanos > timeoutNanos) {
-                finish(ReplicaStatus.OVERLOADED, 0, ReadResult.EMPTY);
+                refuseAsOverloaded();
             } else {
                 shard.loop().execute(() -> read(rowRead.command().resumeAt(boundary, Integer.MAX_VALUE)));
             }
@@ -318,6 +375,7 @@ final class PartitionAcceptor {
         }
 
         private void finish(ReplicaStatus status, long detail, ReadResult result) {
+            reservation.release();
             releaseSlot();
             requireNonNull(responder).respond(status, detail, result);
         }
@@ -330,6 +388,9 @@ final class PartitionAcceptor {
             slot = null;
             ActiveVote next = partition.waitingVotes == null ? null : partition.waitingVotes.poll();
             partition.activeVote = next;
+            if (next != null && requireNonNull(partition.waitingVotes).isEmpty()) {
+                slotsWithWaitingVotes.remove(partition);
+            }
             if (next == null) {
                 removeIfIdle(message.key(), partition);
             } else {

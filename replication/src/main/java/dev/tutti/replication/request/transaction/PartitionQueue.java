@@ -1,6 +1,8 @@
 package dev.tutti.replication.request.transaction;
 
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.memory.MemoryPool;
+import dev.tutti.core.memory.Reservation;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
@@ -22,10 +24,13 @@ final class PartitionQueue implements RequestCallback<VoteRequest> {
     private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final int MAX_BACKOFF_DOUBLING_COUNT = 7;
 
+    /** A round that finishes a proposal holds it in two replies, in its accept and in its commit. */
+    private static final long PROPOSAL_COPY_COUNT = 4;
+
     /** An older marker is not passed on, since the ballot table would soon refuse it as backdated. */
     private static final long MAX_MARKER_AGE_MICROS = TimeUnit.SECONDS.toMicros(1);
 
-    private static final RequestFailure EXPIRED = new RequestFailure.Overloaded(
+    static final RequestFailure EXPIRED = new RequestFailure.Overloaded(
             "the statement was not executed: requests.timeout expired while it waited for its partition or for a busy or paused node");
 
     final PartitionKey key;
@@ -39,6 +44,8 @@ final class PartitionQueue implements RequestCallback<VoteRequest> {
     private long committedBallot;
     /** Whether committedBallot has been sent to no acceptor yet. */
     private boolean hasUnsentMarker;
+
+    private @Nullable Reservation proposalMemory;
 
     PartitionQueue(TransactionCoordinator coordinator, TransactionContext transactions, PartitionKey key) {
         this.coordinator = coordinator;
@@ -54,12 +61,40 @@ final class PartitionQueue implements RequestCallback<VoteRequest> {
         }
     }
 
-    /** Takes back a statement of the running round that has had no effect. */
-    void requeue(QueuedStatement statement) {
-        waiting.addFirst(statement);
+    boolean hasWaitingStatements() {
+        return !waiting.isEmpty();
     }
 
-    /** Like {@link #requeue}, after delayNanos. */
+    /** Takes back statements of the running round that have had no effect. They keep their order, ahead of all others. */
+    void requeue(List<QueuedStatement> statements) {
+        statements.reversed().forEach(waiting::addFirst);
+    }
+
+    /**
+     * Reserves memory until the running round ends, for an unfinished proposal of byteCount that it has found.
+     *
+     * @return false if the node has none
+     */
+    boolean tryReserveProposal(int byteCount) {
+        if (proposalMemory == null) {
+            proposalMemory = transactions.shard().loop().getMemory().createReservation(MemoryPool.FORWARDED);
+        }
+        return proposalMemory.tryResize(Math.max(proposalMemory.getByteCount(), PROPOSAL_COPY_COUNT * byteCount));
+    }
+
+    private void releaseProposal() {
+        if (proposalMemory != null) {
+            proposalMemory.release();
+        }
+    }
+
+    /** Adds a statement of the running round's own, which the next round serves. */
+    void addSettlement(QueuedStatement settlement) {
+        coordinator.recordAdmission();
+        waiting.addFirst(settlement);
+    }
+
+    /** Takes back a statement that has had no effect, after delayNanos. */
     void postpone(QueuedStatement statement, long delayNanos) {
         transactions.shard().loop().schedule(delayNanos, () -> coordinator.enqueue(statement));
     }
@@ -86,6 +121,7 @@ final class PartitionQueue implements RequestCallback<VoteRequest> {
 
     /** Ends a round that has made progress. The next starts in a task of its own, since rounds can end inline. */
     void finishRound(boolean nextNeedsPromise) {
+        releaseProposal();
         failedRoundCount = 0;
         if (waiting.isEmpty()) {
             startRound(false);
@@ -96,6 +132,7 @@ final class PartitionQueue implements RequestCallback<VoteRequest> {
 
     /** Ends a round that has failed. The delay is random, so that two proposers stop preempting each other. */
     void backOff() {
+        releaseProposal();
         long maxDelayNanos = MIN_BACKOFF_NANOS << Math.min(failedRoundCount++, MAX_BACKOFF_DOUBLING_COUNT);
         EventLoop loop = transactions.shard().loop();
         loop.schedule(loop.getRandom().nextLong(maxDelayNanos), () -> startRound(false));

@@ -6,8 +6,9 @@ import static java.util.Objects.requireNonNull;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.time.RequestTime;
-import dev.tutti.core.bytes.Bytes;
+import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.Tokens;
 import dev.tutti.replication.request.ConditionalUpdate;
@@ -18,6 +19,8 @@ import dev.tutti.replication.request.WriteAcknowledgement;
 import dev.tutti.replication.request.clock.PauseGuard;
 import dev.tutti.replication.request.forward.ForwardingServer;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +51,7 @@ final class PaxosRound implements RequestCallback<VoteRequest> {
     private @Nullable VoteRequest prepare;
     private Stage stage = Stage.PREPARING;
     private long refusalHorizon = Long.MIN_VALUE;
-    private byte[] proposal = Bytes.EMPTY;
+    private Proposal proposal = Proposal.EMPTY;
     /** Whether the reads count only once a proposal is accepted, because another ballot may have overlapped them. */
     private boolean needsProposal;
     /** Whether the proposal is that of an earlier round, so that the statements still wait. */
@@ -91,8 +94,10 @@ final class PaxosRound implements RequestCallback<VoteRequest> {
                 statements,
                 table,
                 Tokens.getRange(queue.key.token(), metadata.getRangeCount()),
-                transactions.getSettledSeconds(time));
-        prepare = VoteRequest.createPrepare(transactions, queue.key, minBallot, knownCommittedBallot, reads, this);
+                transactions.getSettledSeconds(time),
+                transactions.isEnabled(ClusterFeature.OMITTED_ELEMENT_TOMBSTONES));
+        prepare = VoteRequest.createPrepare(
+                transactions, queue.key, minBallot, knownCommittedBallot, reads, queue::tryReserveProposal, this);
         prepare.start();
     }
 
@@ -139,8 +144,8 @@ final class PaxosRound implements RequestCallback<VoteRequest> {
         needsProposal = promisedBallot > committedBallot;
         // Otherwise a reply may have been read before an update that only the other's ballots reveal as committed.
         boolean areRowsCurrent = haveEqualMarkers && !hasOpenProposal;
-        Mutation openUpdate =
-                hasOpenProposal && latest.proposal().length > 0 ? new Mutation(queue.key, latest.proposal()) : null;
+        Proposal openProposal = hasOpenProposal ? Proposal.decode(latest.proposal()) : Proposal.EMPTY;
+        Mutation openUpdate = openProposal.rows().length > 0 ? new Mutation(queue.key, openProposal.rows()) : null;
         if (openUpdate == null || openUpdate.computeTimes().minTimestamp() > refusalHorizon) {
             transactions.backdatedProposals().removeRefusal(queue.key);
         } else if (transactions.backdatedProposals().isVoid(openUpdate, request.getHlcTime(), request.getWatermark())) {
@@ -154,7 +159,7 @@ final class PaxosRound implements RequestCallback<VoteRequest> {
                 && (needsProposal || !areRowsCurrent || statements.stream().anyMatch(QueuedStatement::needsPromise))) {
             startOverWithPromise();
         } else if (openUpdate != null) {
-            recoverProposal(openUpdate.rows());
+            recoverProposal(openProposal);
         } else if (areRowsCurrent) {
             handleRows(replies);
         } else {
@@ -168,9 +173,9 @@ final class PaxosRound implements RequestCallback<VoteRequest> {
     }
 
     /** Repair copies acceptances, so even one that all replies show may not be decided. It is proposed again. */
-    private void recoverProposal(byte[] rows) {
+    private void recoverProposal(Proposal openProposal) {
         isRecovery = true;
-        propose(rows);
+        propose(openProposal);
     }
 
     /** Unlike an ordinary read, a prepare without a ballot reports the timestamps of all tombstones. */
@@ -178,7 +183,13 @@ final class PaxosRound implements RequestCallback<VoteRequest> {
         stage = Stage.READING_AGAIN;
         needsProposal = true;
         VoteRequest.createPrepare(
-                        transactions, queue.key, BallotRow.NO_BALLOT, BallotRow.NO_BALLOT, requireNonNull(reads), this)
+                        transactions,
+                        queue.key,
+                        BallotRow.NO_BALLOT,
+                        BallotRow.NO_BALLOT,
+                        requireNonNull(reads),
+                        queue::tryReserveProposal,
+                        this)
                 .start();
     }
 
@@ -231,7 +242,7 @@ final class PaxosRound implements RequestCallback<VoteRequest> {
 
     private void checkClock() {
         if (isClockConfirmed || !requireNonNull(reads).hasExpiryUntil(Long.MAX_VALUE)) {
-            evaluate();
+            confirmOrigins();
             return;
         }
         PauseGuard pauseGuard = transactions.context().pauseGuard;
@@ -259,7 +270,7 @@ final class PaxosRound implements RequestCallback<VoteRequest> {
         // A time beyond latestSeconds is from before a correction of the clocks.
         judgedSeconds = judgedSeconds > latestSeconds ? time.getSeconds() : Math.max(judgedSeconds, time.getSeconds());
         if (!requireNonNull(reads).hasExpiryUntil(latestSeconds)) {
-            evaluate();
+            confirmOrigins();
         } else if (requireNonNull(prepare).getBallot() == BallotRow.NO_BALLOT) {
             startOverWithPromise();
         } else {
@@ -268,7 +279,12 @@ final class PaxosRound implements RequestCallback<VoteRequest> {
         }
     }
 
-    private void evaluate() {
+    private void confirmOrigins() {
+        new OriginConfirmations(transactions, queue, statements, this::evaluate).start();
+    }
+
+    private void evaluate(List<QueuedStatement> confirmedStatements) {
+        statements = confirmedStatements;
         RequestTime time = transactions.timeService().readRequestTime();
         if (time == null) {
             refuseStatements(UNTRUSTED_CLOCK);
@@ -281,38 +297,56 @@ final class PaxosRound implements RequestCallback<VoteRequest> {
                 time,
                 isClockConfirmed ? judgedSeconds : BallotRow.NO_TIME,
                 refusalHorizon);
-        var evaluated = new ArrayList<QueuedStatement>(statements.size());
-        for (QueuedStatement statement : statements) {
-            if (evaluation.tryEvaluate(statement)) {
-                evaluated.add(statement);
-            }
-        }
-        statements = evaluated;
-        if (needsProposal || evaluation.getProposal().length > 0) {
-            propose(evaluation.getProposal());
+        statements = evaluation.evaluateStatements(statements);
+        byte[] rows = evaluation.getProposal();
+        if (rows.length > 0) {
+            boolean hasId = transactions.isEnabled(ClusterFeature.PROPOSAL_IDS);
+            propose(new Proposal(hasId ? requireNonNull(prepare).getBallot() : Proposal.NO_ID, rows));
+        } else if (needsProposal) {
+            propose(Proposal.EMPTY);
         } else {
             finish();
         }
     }
 
-    private void propose(byte[] rows) {
+    private void propose(Proposal value) {
         stage = Stage.ACCEPTING;
-        proposal = rows;
+        proposal = value;
         VoteRequest.createAccept(
-                        transactions, queue.key, requireNonNull(prepare).getBallot(), rows, judgedSeconds, this)
+                        transactions,
+                        queue.key,
+                        requireNonNull(prepare).getBallot(),
+                        value.encode(),
+                        judgedSeconds,
+                        this)
                 .start();
     }
 
     /** The marker follows only a QUORUM of the commit, since ballots and rows are repaired separately. */
     private void commit() {
-        if (proposal.length == 0) {
+        if (proposal.rows().length == 0) {
             finish();
-            return;
+        } else {
+            writeAtQuorum(queue.key, proposal.rows(), this::recordRecovery);
         }
-        transactions.commit(queue.key, proposal, ConsistencyLevel.QUORUM, new RequestCallback<>() {
+    }
+
+    /** The first proposer may be waiting to learn the outcome; see {@link ProposalResolver}. */
+    private void recordRecovery() {
+        if (isRecovery && proposal.id() != Proposal.NO_ID) {
+            byte[] record = BallotRow.encodeRecoveryRecord(
+                    proposal.id(), requireNonNull(prepare).getBallot());
+            writeAtQuorum(BallotRow.toBallotKey(queue.key), record, this::finish);
+        } else {
+            finish();
+        }
+    }
+
+    private void writeAtQuorum(PartitionKey key, byte[] rows, Runnable continuation) {
+        transactions.commit(key, rows, ConsistencyLevel.QUORUM, new RequestCallback<>() {
             @Override
             public void onSuccess(WriteAcknowledgement acknowledgement) {
-                finish();
+                continuation.run();
             }
 
             @Override
@@ -372,16 +406,39 @@ final class PaxosRound implements RequestCallback<VoteRequest> {
         });
     }
 
-    /** An update that an acceptor may have is never proposed anew. The statements without an effect start over. */
+    /** The statements without an effect start over. An update that an acceptor may have must first be resolved. */
     private void abandonProposal(RequestFailure failure, boolean mayBeAccepted) {
-        for (QueuedStatement statement : statements.reversed()) {
+        var proposedUpdates = new ArrayList<QueuedStatement>();
+        var unappliedStatements = new ArrayList<QueuedStatement>();
+        for (QueuedStatement statement : statements) {
             if (mayBeAccepted && !isRecovery && statement.appliedRows != null) {
-                queue.fail(statement, toUnknownOutcome(failure));
+                proposedUpdates.add(statement);
             } else {
-                queue.requeue(statement);
+                unappliedStatements.add(statement);
             }
         }
+        queue.requeue(unappliedStatements);
+        if (proposal.id() == Proposal.NO_ID || proposedUpdates.isEmpty()) {
+            proposedUpdates.forEach(update -> queue.fail(update, toUnknownOutcome(failure)));
+        } else {
+            resolveUpdates(proposedUpdates, failure);
+        }
         queue.backOff();
+    }
+
+    private void resolveUpdates(List<QueuedStatement> updates, RequestFailure failure) {
+        QueuedStatement lastUpdate =
+                Collections.max(updates, Comparator.comparingLong(update -> update.deadlineMicros));
+        new ProposalResolver(transactions, queue, proposal, lastUpdate, outcome -> {
+                    for (QueuedStatement update : updates) {
+                        switch (outcome) {
+                            case APPLIED -> answer(update);
+                            case DISCARDED -> queue.postpone(update, 0);
+                            case UNKNOWN -> queue.fail(update, toUnknownOutcome(failure));
+                        }
+                    }
+                })
+                .start();
     }
 
     /** Applications expect a timeout, on which they read at SERIAL to learn the outcome. */
@@ -395,7 +452,7 @@ final class PaxosRound implements RequestCallback<VoteRequest> {
     }
 
     private void requeueStatements() {
-        statements.reversed().forEach(queue::requeue);
+        queue.requeue(statements);
     }
 
     /** Ends a round that has proposed nothing. */

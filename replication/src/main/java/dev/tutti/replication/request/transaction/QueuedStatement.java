@@ -6,6 +6,7 @@ import dev.tutti.replication.request.ConditionalUpdate;
 import dev.tutti.replication.request.ForwardedStatement;
 import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
+import dev.tutti.replication.request.forward.StatementOrigin;
 import org.jspecify.annotations.Nullable;
 
 /** A conditional update, a SERIAL read, or a request to settle a partition, with what the current round has made of it. */
@@ -15,6 +16,9 @@ final class QueuedStatement {
     final ForwardedStatement statement;
     final long deadlineMicros;
     final RequestCallback<byte[]> callback;
+
+    /** Null if the proposer itself has made the statement. */
+    final @Nullable StatementOrigin origin;
 
     /** Null unless the statement is an update. */
     final @Nullable ConditionalUpdate update;
@@ -36,9 +40,14 @@ final class QueuedStatement {
     /** The statement's part of the proposal, or null if it has no effect. */
     byte @Nullable [] appliedRows;
 
-    QueuedStatement(ForwardedStatement statement, long deadlineMicros, RequestCallback<byte[]> callback) {
+    QueuedStatement(
+            ForwardedStatement statement,
+            long deadlineMicros,
+            @Nullable StatementOrigin origin,
+            RequestCallback<byte[]> callback) {
         this.statement = statement;
         this.deadlineMicros = deadlineMicros;
+        this.origin = origin;
         this.callback = callback;
         var body = new ByteReader(statement.body());
         update = statement.kind().isWrite() ? ConditionalUpdate.readFrom(body) : null;

@@ -3,9 +3,11 @@ package dev.tutti.replication.request.transaction;
 import static java.util.Objects.requireNonNull;
 
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.StatementRecord;
 import dev.tutti.cluster.time.RequestTime;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.data.AtomCursor;
 import dev.tutti.core.data.Atoms;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
@@ -17,6 +19,8 @@ import dev.tutti.replication.request.ConditionEvaluator;
 import dev.tutti.replication.request.ConditionalUpdate;
 import dev.tutti.replication.request.RequestFailure;
 import dev.tutti.replication.request.clock.ExpiryGuard;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -27,6 +31,9 @@ final class RoundEvaluation {
     /** An update also uses the timestamp before its own, for the tombstone of a collection that it replaces. */
     private static final int TIMESTAMP_STEP = 2;
 
+    /** Is below the default request timeouts of the drivers, the shortest of which is 600 ms. */
+    private static final long MAX_OVERTAKING_MICROS = TimeUnit.MILLISECONDS.toMicros(500);
+
     private final TransactionContext transactions;
     private final PartitionQueue queue;
     private final RoundReads reads;
@@ -35,6 +42,7 @@ final class RoundEvaluation {
     private final long nowSeconds;
     private final long refusalHorizon;
     private final long clusterMicros;
+    private final List<QueuedStatement> deferredStatements = new ArrayList<>(0);
     private byte[] proposal = Bytes.EMPTY;
     private long lastTimestamp = Atoms.NO_DELETION;
 
@@ -60,11 +68,22 @@ final class RoundEvaluation {
         return proposal;
     }
 
-    /** Sets the statement's outcome and returns true, or else hands the statement back to the queue. */
-    boolean tryEvaluate(QueuedStatement statement) {
+    /** Returns the statements whose outcome it has set, and hands the others back to the queue. */
+    List<QueuedStatement> evaluateStatements(List<QueuedStatement> statements) {
+        var evaluated = new ArrayList<QueuedStatement>(statements.size());
+        for (QueuedStatement statement : statements) {
+            if (tryEvaluate(statement)) {
+                evaluated.add(statement);
+            }
+        }
+        queue.requeue(deferredStatements);
+        return evaluated;
+    }
+
+    private boolean tryEvaluate(QueuedStatement statement) {
         statement.response = null;
         statement.appliedRows = null;
-        // The promises precede the deadline, so a read that starts after it finds the ballot open.
+        // For a coordinator that cannot confirm its statements, only this deadline stops a late one.
         statement.refusal = queue.checkStatement(
                 statement, transactions.timeService().getClusterClock().getLocalMicros());
         if (statement.refusal != null || statement.read == null) {
@@ -126,9 +145,10 @@ final class RoundEvaluation {
             current = applyRows(command, current, proposal);
             // The earlier updates may have deleted the rows that filled a limited read, or written the round's only
             // TTL.
-            if (answer.result().boundary() != null
+            byte[] boundary = answer.result().boundary();
+            if ((boundary != null && !hasFirstRowBelow(command, current, boundary))
                     || (!isClockConfirmed && ExpiryGuard.hasExpiryBetween(current, nowSeconds, Long.MAX_VALUE))) {
-                queue.requeue(statement);
+                deferredStatements.add(statement);
                 return false;
             }
         }
@@ -150,6 +170,8 @@ final class RoundEvaluation {
                     statement.refusal = new RequestFailure.Invalid(
                             "The row has a timestamp of " + storedTimestamp
                                     + ", which is more than cql.max_timestamp_lead ahead of the clock and would hide the update, so nothing was written");
+                } else if (isOvertaken(statement, update, Math.max(storedTimestamp, lastTimestamp))) {
+                    statement.refusal = describeOvertaking(statement, update);
                 } else {
                     statement.response = new ConditionalUpdate.Response(
                                     true, nowSeconds, current.rows().length, Bytes.EMPTY)
@@ -161,6 +183,59 @@ final class RoundEvaluation {
             }
         }
         return true;
+    }
+
+    /** Returns whether command asks for one row, and result has a live one among the keys that were read. */
+    private boolean hasFirstRowBelow(ReadCommand command, ReadResult result, byte[] boundary) {
+        if (command.liveRowLimit() > 1) {
+            return false;
+        }
+        var atom = new AtomCursor();
+        for (RowCursor row = new RowCursor().reset(result.rows()); row.next() && row.compareKey(boundary) < 0; ) {
+            for (atom.reset(row); row.isRegular() && atom.next(); ) {
+                if (atom.isLive(nowSeconds)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /**
+     * Returns whether the update is late, and rowTimestamp is of a write that its client may have sent after giving up on
+     * it. See journal/design/late-conditional-writes.md.
+     */
+    private boolean isOvertaken(QueuedStatement statement, ConditionalUpdate update, long rowTimestamp) {
+        // An older timestamp is that of an import, and does not tell when the statement was sent.
+        long arrivalMicros = computeArrivalMicros(statement);
+        long sentMicros = update.minTimestamp() < arrivalMicros - StatementRecord.RETENTION_MICROS
+                ? arrivalMicros
+                : update.minTimestamp();
+        // This node's clocks may have stood still, so the coordinator's counts too.
+        long nowMicros = Math.max(Math.max(time.wallMicros(), clusterMicros), getClusterArrivalMicros(statement));
+        return nowMicros > sentMicros + transactions.maxClockOffsetMicros()
+                && rowTimestamp > sentMicros + MAX_OVERTAKING_MICROS;
+    }
+
+    private RequestFailure describeOvertaking(QueuedStatement statement, ConditionalUpdate update) {
+        long lagMicros = computeArrivalMicros(statement) - update.minTimestamp();
+        String refusal = "The conditional write was not applied, because it could undo a later write to its rows: ";
+        return lagMicros > transactions.maxClockOffsetMicros() && lagMicros <= StatementRecord.RETENTION_MICROS
+                ? new RequestFailure.Invalid(refusal + "it arrived " + TimeUnit.MICROSECONDS.toMillis(lagMicros)
+                        + " ms after its default timestamp. It was delayed or repeated, or the client's clock is behind."
+                        + " Send it again with a new timestamp if it is still needed")
+                : new RequestFailure.Overloaded(refusal + "it has waited for a busy or paused node");
+    }
+
+    /** Returns the wall time at which the statement reached its coordinator. */
+    private long computeArrivalMicros(QueuedStatement statement) {
+        return time.wallMicros() + getClusterArrivalMicros(statement) - clusterMicros;
+    }
+
+    private long getClusterArrivalMicros(QueuedStatement statement) {
+        return statement.deadlineMicros
+                - TimeUnit.NANOSECONDS.toMicros(transactions.context().timeoutNanos)
+                - transactions.maxClockOffsetMicros();
     }
 
     /** The timestamp also leaves half of the grace period for the commit, which is refused like any backdated write. */

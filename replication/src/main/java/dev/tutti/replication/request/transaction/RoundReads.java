@@ -20,10 +20,17 @@ final class RoundReads implements Function<Route, List<VoteMessage.RowRead>> {
 
     private final TableMetadata table;
     private final int range;
+    private final boolean omitsRemovedElements;
     private final PrepareReply.Answer[] answers;
 
     /** Sets the statements' indexes. */
-    RoundReads(List<QueuedStatement> statements, TableMetadata table, int range, long nowSeconds) {
+    RoundReads(
+            List<QueuedStatement> statements,
+            TableMetadata table,
+            int range,
+            long nowSeconds,
+            boolean omitsRemovedElements) {
+        this.omitsRemovedElements = omitsRemovedElements;
         this.nowSeconds = nowSeconds;
         this.table = table;
         this.range = range;
@@ -51,7 +58,7 @@ final class RoundReads implements Function<Route, List<VoteMessage.RowRead>> {
 
     /** Returns the reads of statements for another time, without answers. */
     RoundReads copyAt(List<QueuedStatement> statements, long newNowSeconds) {
-        return new RoundReads(statements, table, range, newNowSeconds);
+        return new RoundReads(statements, table, range, newNowSeconds, omitsRemovedElements);
     }
 
     private int addRead(ReadCommand command, boolean returnsRows, int minIndex) {
@@ -72,16 +79,15 @@ final class RoundReads implements Function<Route, List<VoteMessage.RowRead>> {
     /** Returns the reads to send on route. A replica that is still bootstrapping may lack what the watermark covers. */
     @Override
     public List<VoteMessage.RowRead> apply(Route route) {
-        if (serialReadCount == 0 || route.isJoint) {
-            return reads;
-        }
-        var visibleReads = new ArrayList<>(reads);
-        for (int index = 0; index < serialReadCount; index++) {
+        var visibleReads = new ArrayList<VoteMessage.RowRead>(reads.size());
+        for (int index = 0; index < reads.size(); index++) {
             ReadCommand command = getCommand(index);
-            visibleReads.set(
-                    index,
-                    new VoteMessage.RowRead(
-                            command.withVisibility(command.hiddenColumnIds(), route.watermarks[range]), true));
+            if (index < serialReadCount && !route.isJoint) {
+                command = command.withVisibility(command.hiddenColumnIds(), route.watermarks[range]);
+            } else if (omitsRemovedElements) {
+                command = command.withoutRemovedElements();
+            }
+            visibleReads.add(new VoteMessage.RowRead(command, reads.get(index).returnsRows()));
         }
         return visibleReads;
     }

@@ -2,6 +2,7 @@ package dev.tutti.replication.request.transaction;
 
 import dev.tutti.cluster.time.RequestTime;
 import dev.tutti.cluster.time.TimeService;
+import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadResultBuilder;
@@ -36,6 +37,11 @@ record TransactionContext(
         return context.shard;
     }
 
+    /** Returns whether every node runs a release that has feature. */
+    boolean isEnabled(ClusterFeature feature) {
+        return context.shard.metadata().get().isEnabled(feature);
+    }
+
     TimeService timeService() {
         return context.shard.cluster().getTimeService();
     }
@@ -53,7 +59,7 @@ record TransactionContext(
         return TimeUnit.MICROSECONDS.toSeconds(time.wallMicros() + 2 * maxClockOffsetMicros);
     }
 
-    /** Replicates decided rows as an ordinary write. */
+    /** Replicates decided rows, or their recovery record, as an ordinary write. */
     void commit(
             PartitionKey key,
             byte[] rows,

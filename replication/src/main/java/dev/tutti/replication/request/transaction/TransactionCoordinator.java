@@ -12,16 +12,16 @@ import dev.tutti.replication.replica.ReplicaServer;
 import dev.tutti.replication.request.ConditionEvaluator;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.ForwardedStatement;
-import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
 import dev.tutti.replication.request.RequestSettings;
 import dev.tutti.replication.request.TransactionStatistics;
 import dev.tutti.replication.request.attempt.AdmissionQueue;
 import dev.tutti.replication.request.attempt.CoordinatorContext;
 import dev.tutti.replication.request.clock.HybridLogicalClock;
-import dev.tutti.replication.request.forward.ForwardedHandler;
+import dev.tutti.replication.request.forward.ConfirmingHandler;
 import dev.tutti.replication.request.forward.ForwardingServer;
 import dev.tutti.replication.request.forward.StatementForwarder;
+import dev.tutti.replication.request.forward.StatementOrigin;
 import dev.tutti.replication.request.read.ReadCoordinator;
 import dev.tutti.replication.request.routing.Route;
 import dev.tutti.replication.request.scan.InternalTableScanner;
@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * Executes the conditional updates and SERIAL reads that are forwarded to one shard, in a {@link PartitionQueue} per
  * partition. Forwarding only avoids conflicts: any replica may propose at any time. Confined to the shard's event loop.
  */
-public final class TransactionCoordinator implements ForwardedHandler {
+public final class TransactionCoordinator implements ConfirmingHandler {
     /** Below this size, the limit on the count of statements is the tighter one. */
     private static final int MIN_QUEUED_STATEMENT_BYTES = 2 << 10;
 
@@ -70,9 +70,14 @@ public final class TransactionCoordinator implements ForwardedHandler {
 
     /** Starts to serve statements and votes. */
     public void start(StatementForwarder forwarder, ReplicaServer replicaServer) {
-        forwarder.getLocalServer().setHandler(ForwardedStatement.Kind.CONDITIONAL_UPDATE, this);
-        forwarder.getLocalServer().setHandler(ForwardedStatement.Kind.SERIAL_READ, this);
+        forwarder.getLocalServer().setConfirmingHandler(ForwardedStatement.Kind.CONDITIONAL_UPDATE, this);
+        forwarder.getLocalServer().setConfirmingHandler(ForwardedStatement.Kind.SERIAL_READ, this);
         replicaServer.serveOperations(MessageType.VOTE_REQUEST, transactions.acceptor()::decodeOperation);
+        transactions
+                .shard()
+                .loop()
+                .scheduleRepeatedly(
+                        transactions.context().timeoutNanos / 2, transactions.acceptor()::expireWaitingVotes);
     }
 
     /** Starts to settle the ballots that stay open, and returns the recipient of those that a scan finds. */
@@ -88,27 +93,27 @@ public final class TransactionCoordinator implements ForwardedHandler {
     }
 
     @Override
-    public void execute(ForwardedStatement forwarded, long deadlineMicros, RequestCallback<byte[]> callback) {
+    public void execute(ForwardedStatement forwarded, long deadlineMicros, StatementOrigin origin) {
         RequestSettings settings = transactions.context().settings;
         if (statementCount >= settings.maxInFlightCount()
                 || largeStatements.getWaitingWeight() >= settings.maxInFlightBytes()) {
-            callback.onFailure(new RequestFailure.Overloaded(
+            origin.onFailure(new RequestFailure.Overloaded(
                     "the replica has " + statementCount + " conditional statements in progress, and "
                             + largeStatements.getWaitingWeight() + " bytes of them waiting"));
         } else if (forwarded.body().length < MIN_QUEUED_STATEMENT_BYTES) {
-            admit(new QueuedStatement(forwarded, deadlineMicros, callback));
+            admit(new QueuedStatement(forwarded, deadlineMicros, origin, origin));
         } else {
             largeStatements.add(
                     forwarded.body().length,
-                    callback,
-                    admitted -> admit(new QueuedStatement(forwarded, deadlineMicros, admitted)));
+                    origin,
+                    admitted -> admit(new QueuedStatement(forwarded, deadlineMicros, origin, admitted)));
         }
     }
 
     private void admit(QueuedStatement statement) {
         RequestFailure refusal = checkCommitConsistency(statement);
         if (refusal == null) {
-            statementCount++;
+            recordAdmission();
             enqueue(statement);
         } else {
             statement.callback.onFailure(refusal);
@@ -141,6 +146,10 @@ public final class TransactionCoordinator implements ForwardedHandler {
             queues.put(key, queue);
         }
         queue.add(statement);
+    }
+
+    void recordAdmission() {
+        statementCount++;
     }
 
     void recordAnswer() {

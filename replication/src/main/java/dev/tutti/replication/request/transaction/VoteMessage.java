@@ -2,9 +2,11 @@ package dev.tutti.replication.request.transaction;
 
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.bytes.MalformedDataException;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.data.RowSlice;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -39,6 +41,23 @@ record VoteMessage(
     record RowRead(ReadCommand command, boolean returnsRows) {}
 
     private static final Step[] STEPS = Step.values();
+    private static final long OBJECT_OVERHEAD_BYTES = 96;
+
+    VoteMessage withoutProposal() {
+        return new VoteMessage(step, key, hlcTime, ballot, committedBallot, Bytes.EMPTY, judgedSeconds, reads);
+    }
+
+    /** Returns about the heap that the key and the reads take. */
+    long estimateReadBytes() {
+        long byteCount = key.bytes().length;
+        for (int index = 0; index < reads.size(); index++) {
+            byteCount += OBJECT_OVERHEAD_BYTES + key.bytes().length;
+            for (RowSlice slice : reads.get(index).command.slices()) {
+                byteCount += OBJECT_OVERHEAD_BYTES + slice.start().length + slice.end().length;
+            }
+        }
+        return byteCount;
+    }
 
     void writeTo(ByteWriter output) {
         key.writeTo(output.writeByte(step.ordinal()));

@@ -16,6 +16,7 @@ import dev.tutti.replication.request.routing.Route;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * only its own votes: a replica that has lost an earlier vote is rebuilt by that time and version.
  */
 final class VoteRequest extends CoordinatedRequest<VoteRequest> {
+    private static final RequestFailure NO_MEMORY = new RequestFailure.Overloaded(
+            "the statement was not executed: the replica has no memory to finish an earlier conditional write");
+
     private final TransactionContext transactions;
     private final VoteMessage.Step step;
     private final PartitionKey key;
@@ -36,6 +40,7 @@ final class VoteRequest extends CoordinatedRequest<VoteRequest> {
     private long preemptingBallot;
     private long watermark = Convergence.NO_WATERMARK;
     private List<PrepareReply> replies = List.of();
+    private IntPredicate proposalReserver = _ -> true;
 
     /** @param minBallot the ballot of an ACCEPT, the least that a PREPARE may draw, or {@link BallotRow#NO_BALLOT} */
     private VoteRequest(
@@ -64,15 +69,20 @@ final class VoteRequest extends CoordinatedRequest<VoteRequest> {
         this.readPlanner = readPlanner;
     }
 
-    /** With {@link BallotRow#NO_BALLOT} as minBallot, the acceptors only report their state and rows. */
+    /**
+     * With {@link BallotRow#NO_BALLOT} as minBallot, the acceptors only report their state and rows.
+     *
+     * @param proposalReserver returns whether the caller has memory for a reply with a proposal of that many bytes
+     */
     static VoteRequest createPrepare(
             TransactionContext transactions,
             PartitionKey key,
             long minBallot,
             long committedBallot,
             Function<Route, List<VoteMessage.RowRead>> readPlanner,
+            IntPredicate proposalReserver,
             RequestCallback<VoteRequest> callback) {
-        return new VoteRequest(
+        var prepare = new VoteRequest(
                 transactions,
                 VoteMessage.Step.PREPARE,
                 key,
@@ -82,6 +92,8 @@ final class VoteRequest extends CoordinatedRequest<VoteRequest> {
                 BallotRow.NO_TIME,
                 readPlanner,
                 callback);
+        prepare.proposalReserver = proposalReserver;
+        return prepare;
     }
 
     /** Unless a failure {@link RequestFailure#isOutcomeUnknown}, no acceptor has got the proposal. */
@@ -219,7 +231,14 @@ final class VoteRequest extends CoordinatedRequest<VoteRequest> {
                 return;
             }
             if (step == VoteMessage.Step.PREPARE) {
-                received.add(PrepareReply.decode(result, message.reads().size()));
+                PrepareReply reply = PrepareReply.decode(result, message.reads().size());
+                int proposalBytes = reply.ballots().proposal().length;
+                if (proposalBytes > 0 && !proposalReserver.test(proposalBytes)) {
+                    deactivate();
+                    fail(NO_MEMORY);
+                    return;
+                }
+                received.add(reply);
                 route.watermarks[range] = Math.max(route.watermarks[range], detail);
                 watermark = Math.max(watermark, detail);
             }

@@ -186,7 +186,7 @@ class CompetingProposerTest {
         paxos.holdNothing();
         paxos.deliver(isOfKind(Kind.ACCEPT));
 
-        assertThat(paxos.simulation.await(append).error()).isEqualTo(ErrorCode.WRITE_TIMEOUT);
+        assertThat(paxos.isApplied(append)).isTrue();
         assertThat(paxos.read(first)).containsExactly(7);
     }
 
