@@ -125,8 +125,8 @@ When a ring change ends:
 |---|---|---|
 | Java 4.15 and later | `REMOVED_NODE` for the newest peer and `UP` for port 0, an unknown node. The driver reads all nodes, and adds that peer again | The same |
 | Java 4.0 to 4.14 | Its control connection is closed, and it reads all nodes on the next | `REMOVED_NODE` for the newest peer, and the same 30 s later |
-| Python | `NEW_NODE`, `REMOVED_NODE` | `REMOVED_NODE` for the newest peer, which the driver adds again |
-| Others | `NEW_NODE`, `REMOVED_NODE` | `MOVED_NODE` |
+| Python | `NEW_NODE`, or a drain and then `REMOVED_NODE` | A renamed rack for 3 s. It first got `REMOVED_NODE` for a peer, which [repeated increments](../bugs/drivers/ring-change-aborts-requests.md) |
+| Others | `NEW_NODE`, or a drain and then `REMOVED_NODE` | `MOVED_NODE` |
 
 When a node drains:
 

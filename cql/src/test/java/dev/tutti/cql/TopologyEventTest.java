@@ -55,8 +55,47 @@ class TopologyEventTest {
                 .containsExactly("'rack5' 9042");
 
         decommissionNode(4);
-        assertThat(receiveEvents(control)).containsExactly("REMOVED_NODE /10.0.0.4:9042");
+        node.simulation.runFor(Duration.ofSeconds(5));
+        assertThat(receiveEvents(control)).containsExactly("NEW_NODE /0.0.0.4:9042");
+        assertThat(control.select(SELECT_PEERS)).contains("'10.0.0.4' '10.0.0.4'", "'0.0.0.4' '10.0.0.4'");
+        node.simulation.runFor(Duration.ofSeconds(6));
+        assertThat(receiveEvents(control)).containsExactly("REMOVED_NODE /0.0.0.4:9042", "REMOVED_NODE /10.0.0.4:9042");
         assertThat(client.receiveAll()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "DataStax Python Driver, 3.25.0",
+        "DataStax Java Driver, 3.11.5",
+        "Apache Cassandra Node.js Driver, 4.8.0"
+    })
+    void drainsADecommissionedNodeBeforeItsRemoval(String driverName, String driverVersion) {
+        String query = "SELECT data_center FROM system.peers WHERE peer = '10.0.0.2'";
+        TestClient earlier = register(driverName, driverVersion);
+        decommissionNode(2);
+        TestClient later = openControlConnection(driverName, driverVersion);
+        node.simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(client.select(query)).isEmpty();
+        for (TestClient control : List.of(earlier, later)) {
+            assertThat(receiveEvents(control)).isNotEmpty().noneMatch(event -> event.startsWith("REMOVED_NODE"));
+            assertThat(readPeers(control)).contains("ROWS dc1-draining");
+        }
+        node.simulation.runFor(Duration.ofSeconds(10));
+        for (TestClient control : List.of(earlier, later)) {
+            assertThat(receiveEvents(control)).contains("REMOVED_NODE /10.0.0.2:9042");
+        }
+    }
+
+    @Test
+    void announcesNoRemovalOfAnAddressThatAnotherNodeHasTaken() {
+        TestClient control = register("DataStax Python Driver", "3.25.0");
+
+        decommissionNode(4);
+        node.applyChange(new RingChange.Join(new RingChange.Candidate("10.0.0.4", "rack4", 1, 44)));
+        node.simulation.runFor(Duration.ofMinutes(1));
+
+        assertThat(receiveEvents(control)).noneMatch(event -> event.startsWith("REMOVED_NODE"));
     }
 
     @Test
@@ -91,7 +130,6 @@ class TopologyEventTest {
     @ParameterizedTest
     @CsvSource({
         "DataStax Java driver for Apache Cassandra(R), 4.17.0, REMOVED_NODE",
-        "DataStax Python Driver, 3.29.2, REMOVED_NODE",
         "DataStax Java Driver, 3.11.5, MOVED_NODE",
         "Apache Cassandra Node.js Driver, 4.8.0, MOVED_NODE"
     })
@@ -111,7 +149,23 @@ class TopologyEventTest {
         node.applyChange(new RingChange.SetRack(getNodeId(2), "rack2b"));
 
         assertThat(node.cluster.getMetadata().computeAdvertisedTokens()).isEqualTo(expectedTokens);
-        assertThat(receiveEvents(control)).containsExactly("REMOVED_NODE /10.0.0.4:9042");
+        assertThat(receiveEvents(control)).containsExactly(getPythonReadRequest());
+    }
+
+    @Test
+    void makesThePythonDriverReadAllTokensWithoutRemovingANode() {
+        String query = "SELECT rack FROM system.peers WHERE peer = '10.0.0.4'";
+        TestClient control = register("DataStax Python Driver", "3.29.2");
+
+        client.run(CREATE_KEYSPACE.formatted(4));
+        node.simulation.runFor(Duration.ofMinutes(1));
+        assertThat(receiveEvents(control)).containsExactly(getPythonReadRequest());
+        assertThat(client.select(query)).containsExactly("'rack4'");
+        assertThat(control.select(query)).containsExactly("'rack4-refresh'");
+
+        node.simulation.runFor(Duration.ofSeconds(4));
+        assertThat(receiveEvents(control)).containsExactly(getPythonReadRequest());
+        assertThat(control.select(query)).containsExactly("'rack4'");
     }
 
     @Test
@@ -567,6 +621,8 @@ class TopologyEventTest {
 
     private void decommissionNode(int number) {
         node.applyChange(new RingChange.Decommission(getNodeId(number)));
+        // An acceptor leaves with the next epoch.
+        node.applyChange(new RingChange.RefreshAcceptors());
     }
 
     private int getNodeId(int number) {

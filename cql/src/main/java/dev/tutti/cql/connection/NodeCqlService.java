@@ -55,7 +55,7 @@ public final class NodeCqlService implements CqlService {
         var compiler =
                 new StatementCompiler(new SystemTables(cluster, settings.clientPort(), tableSizes), authenticator);
         statements = new StatementCache(compiler, settings.statementCacheBytes());
-        events = new EventBroadcaster(cluster);
+        events = new EventBroadcaster(cluster, shardLoops.getFirst().getClock());
     }
 
     @Override

@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
 final class AliasSubscriber extends EventSubscriber {
     AliasSubscriber(Session session, Runnable connectionCloser) {
         super(session, connectionCloser);
-        session.setRingView(new RingView(true, Set.of(), Set.of()));
+        session.setRingView(RingView.DEFAULT.withTokensPerRange());
         session.setPeerReadListener(this::removeAliases);
     }
 

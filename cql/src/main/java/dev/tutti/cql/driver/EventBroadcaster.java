@@ -10,6 +10,7 @@ import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.metadata.TypeGraph;
 import dev.tutti.cluster.metadata.TypeMetadata;
+import dev.tutti.core.runtime.Clock;
 import dev.tutti.cql.protocol.SchemaEvent;
 import dev.tutti.cql.schema.SchemaCatalog;
 import dev.tutti.cql.system.NodeRows;
@@ -33,6 +34,7 @@ public final class EventBroadcaster {
     private static final long RETURN_ANNOUNCEMENT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final ClusterService cluster;
+    private final Clock clock;
     private final int localNodeId;
     private final Set<EventSubscriber> subscribers = ConcurrentHashMap.newKeySet();
 
@@ -47,11 +49,16 @@ public final class EventBroadcaster {
     /** The nodes that clients should leave. It is empty unless another node serves. */
     private volatile List<NodeInfo> drainingNodes = List.of();
 
-    public EventBroadcaster(ClusterService cluster) {
+    private volatile Departures departures;
+
+    /** @param clock may be read on any thread */
+    public EventBroadcaster(ClusterService cluster, Clock clock) {
         this.cluster = cluster;
+        this.clock = clock;
         localNodeId = cluster.getLocalNodeId();
         metadata = cluster.getMetadata();
         settledMetadata = metadata;
+        departures = Departures.NONE.advance(metadata, metadata, clock.getMonotonicNanos());
         cluster.addMetadataListener(this::handleMetadataChange);
         cluster.getLiveness().addStatusListener(this::handleStatusChange);
     }
@@ -63,6 +70,18 @@ public final class EventBroadcaster {
         }
         if (!drainingNodes.isEmpty()) {
             scheduleDrainAnnouncement(subscriber);
+        }
+        announceDepartures(subscriber);
+    }
+
+    private void announceDepartures(EventSubscriber subscriber) {
+        Departures current = departures;
+        subscriber.announceDepartures(current);
+        for (Departures.Departure departure : current.departures()) {
+            long remainingNanos = departure.startNanos() + Departures.RETENTION_NANOS - clock.getMonotonicNanos();
+            if (remainingNanos >= 0) {
+                subscriber.loop.schedule(remainingNanos + 1, () -> subscriber.announceDepartures(departures));
+            }
         }
     }
 
@@ -133,6 +152,11 @@ public final class EventBroadcaster {
         metadata = next;
         if (SchemaCatalog.getSchemaEpoch(previous) != SchemaCatalog.getSchemaEpoch(next)) {
             broadcastSchemaChanges(listSchemaObjects(previous), listSchemaObjects(next));
+        }
+        Departures previousDepartures = departures;
+        departures = previousDepartures.advance(previous, next, clock.getMonotonicNanos());
+        if (!departures.equals(previousDepartures)) {
+            broadcast(this::announceDepartures);
         }
         if (next.countRanges(ReplicaSet::isMoving) == 0) {
             handleSettledRing(next);

@@ -30,6 +30,8 @@ public abstract class EventSubscriber {
     final Runnable connectionCloser;
     final int clientPort;
     private final Set<EventType> types = EnumSet.noneOf(EventType.class);
+    private List<NodeInfo> drainingMembers = List.of();
+    private List<NodeInfo> departedNodes = List.of();
     private List<NodeInfo> announcedDrainingNodes = List.of();
 
     EventSubscriber(Session session, Runnable connectionCloser) {
@@ -96,6 +98,36 @@ public abstract class EventSubscriber {
 
     /** Makes the driver finish its requests to the nodes and close its connections, or undoes that. */
     final void announceDrainingNodes(List<NodeInfo> nodes) {
+        drainingMembers = nodes;
+        updateDrainingNodes();
+    }
+
+    /** Drains each node that has left the ring, and announces its removal only at the end of its retention. */
+    void announceDepartures(Departures departures) {
+        List<NodeInfo> previous = departedNodes;
+        departedNodes = departures.listDepartedNodes(loop.getClock().getMonotonicNanos());
+        session.setRingView(session.getRingView()
+                .withRetainedNodes(Stream.concat(departures.leavingNodes().stream(), departedNodes.stream())
+                        .toList()));
+        if (!departedNodes.equals(previous)) {
+            // The response to REGISTER goes first.
+            loop.execute(this::updateDrainingNodes);
+            previous.stream().filter(node -> !departedNodes.contains(node)).forEach(this::sendRemoval);
+        }
+    }
+
+    /** Sends nothing if a member has the node's address, since the driver would abort its requests to that member. */
+    private void sendRemoval(NodeInfo node) {
+        if (cluster.getMetadata().getNodes().stream()
+                .noneMatch(member -> member.address().equals(node.address()))) {
+            sendNodeEvent(NodeEvent.REMOVED_NODE, node);
+        }
+    }
+
+    private void updateDrainingNodes() {
+        List<NodeInfo> nodes = Stream.concat(drainingMembers.stream(), departedNodes.stream())
+                .distinct()
+                .toList();
         List<NodeInfo> previous = announcedDrainingNodes;
         announcedDrainingNodes = nodes;
         sendDrainEvents(
@@ -109,16 +141,20 @@ public abstract class EventSubscriber {
     void sendDrainEvents(List<NodeInfo> drainingNodes, List<NodeInfo> changedNodes) {}
 
     void announceRingChange(RingDifference difference) {
-        difference.removedNodes().forEach(node -> sendNodeEvent(NodeEvent.REMOVED_NODE, node));
+        difference.removedNodes().stream()
+                .filter(node -> !session.getRingView().isRetained(node.id()))
+                .forEach(this::sendRemoval);
         difference.addedNodes().forEach(node -> sendNodeEvent(NodeEvent.NEW_NODE, node));
-        if (difference.hasChangedTokens() && difference.hasSameNodes()) {
-            sendPeerEvent(getTokenChangeEvent(), difference);
+        if (difference.hasChangedTokens()) {
+            announceTokenChange(difference);
         }
     }
 
-    /** Returns the event that makes the driver read the tokens of the nodes that it knows. */
-    NodeEvent getTokenChangeEvent() {
-        return NodeEvent.MOVED_NODE;
+    /** Makes the driver read the tokens of the nodes that it knows. */
+    void announceTokenChange(RingDifference difference) {
+        if (difference.hasSameNodes()) {
+            sendPeerEvent(NodeEvent.MOVED_NODE, difference);
+        }
     }
 
     final void sendPeerEvent(NodeEvent event, RingDifference difference) {

@@ -118,6 +118,10 @@ final class JavaSubscriber extends EventSubscriber {
         }
     }
 
+    /** The driver finishes its requests to a removed node, so no node is retained. */
+    @Override
+    void announceDepartures(Departures departures) {}
+
     @Override
     void announceRingChange(RingDifference difference) {
         if (!readsAllNodesOnUnknownUp && !difference.hasSameNodes()) {

@@ -20,12 +20,16 @@ final class PythonSubscriber extends EventSubscriber {
     /** The time for the driver to apply the rows of the node tables. */
     private static final long ROW_PROCESSING_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    /** A read of the peers may be a check of the schema version. The requested read follows within this time. */
+    private static final long RENAMED_RACK_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     private record Status(NodeEvent event, NodeInfo node) {}
 
     /** The nodes that the driver may have in another data center. */
     private final Set<Integer> ignoredNodeIds = new HashSet<>();
 
     private final Map<Integer, Status> deferredStatusById = new HashMap<>();
+    private boolean isRenamedRackUnread;
 
     PythonSubscriber(Session session, Runnable connectionCloser) {
         super(session, connectionCloser);
@@ -43,10 +47,24 @@ final class PythonSubscriber extends EventSubscriber {
         return hasServingPeer || !ignoredNodeIds.isEmpty();
     }
 
-    /** The driver ignores the move of a live node. After a removal it reads all nodes and rebuilds. */
+    /**
+     * The driver ignores the move of a live node, and aborts its requests to a removed one. But it rebuilds its ring at
+     * each read that finds a peer in another rack, and keeps that peer's pool. So one peer's rack is renamed for a while.
+     */
     @Override
-    NodeEvent getTokenChangeEvent() {
-        return NodeEvent.REMOVED_NODE;
+    void announceTokenChange(RingDifference difference) {
+        difference.newestPeer().ifPresent(peer -> {
+            // If the driver has read a renamed rack already, the restored one makes it read the latest tokens.
+            if (session.getRingView().renamedRackNodeIds().isEmpty()) {
+                isRenamedRackUnread = true;
+                showRenamedRacks(Set.of(peer.id()));
+            }
+        });
+    }
+
+    private void showRenamedRacks(Set<Integer> nodeIds) {
+        session.setRingView(session.getRingView().withRenamedRackNodeIds(nodeIds));
+        requestPeerRead();
     }
 
     @Override
@@ -74,6 +92,10 @@ final class PythonSubscriber extends EventSubscriber {
     }
 
     private void handlePeerRead() {
+        if (isRenamedRackUnread) {
+            isRenamedRackUnread = false;
+            loop.schedule(RENAMED_RACK_PERIOD_NANOS, () -> showRenamedRacks(Set.of()));
+        }
         if (isShownAsRemote(cluster.getLocalNodeId())) {
             // The driver notices a closed control connection only when it uses it, so one read stays pending.
             requestPeerRead();

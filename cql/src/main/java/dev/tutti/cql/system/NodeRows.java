@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of system.local, system.peers and system.peers_v2 at one epoch. */
 public final class NodeRows {
@@ -44,7 +45,7 @@ public final class NodeRows {
     }
 
     Stream<Map<String, byte[]>> createLocalRows(int localNodeId) {
-        return Stream.ofNullable(metadata.getNode(localNodeId)).map(node -> {
+        return streamNodes().filter(node -> node.id() == localNodeId).map(node -> {
             Map<String, byte[]> row = createRow(node);
             row.put("key", Values.ofText("local"));
             row.put("bootstrapped", Values.ofText(isAdvertised(node) ? "COMPLETED" : "IN_PROGRESS"));
@@ -58,14 +59,29 @@ public final class NodeRows {
 
     /** Omits nodes without tokens, for which drivers would log a warning. */
     Stream<Map<String, byte[]>> createPeerRows(int localNodeId) {
-        List<NodeInfo> nodes = metadata.getNodes().stream()
-                .filter(node -> isAdvertised(node) && tokens.findColumn(node.id(), view) != null)
+        List<NodeInfo> nodes = streamNodes()
+                .filter(node -> (isAdvertised(node) || view.isRetained(node.id())) && findTokens(node) != null)
                 .toList();
         return Stream.concat(
                 nodes.stream().filter(node -> node.id() != localNodeId).map(this::createRow),
                 nodes.stream()
                         .filter(node -> view.aliasedNodeIds().contains(node.id()))
                         .map(this::createAliasRow));
+    }
+
+    /** A member that has taken the address of a retained node replaces it. */
+    private Stream<NodeInfo> streamNodes() {
+        return Stream.concat(
+                metadata.getNodes().stream(),
+                view.retainedNodes().stream()
+                        .filter(node -> metadata.getNodes().stream()
+                                .noneMatch(member -> member.id() == node.id()
+                                        || member.address().equals(node.address()))));
+    }
+
+    private byte @Nullable [] findTokens(NodeInfo node) {
+        byte[] column = tokens.findColumn(node.id(), view);
+        return column == null && view.isRetained(node.id()) ? TokenColumns.createPlaceholderColumn(node.id()) : column;
     }
 
     private Map<String, byte[]> createAliasRow(NodeInfo node) {
@@ -90,10 +106,10 @@ public final class NodeRows {
         row.put("host_id", Values.ofUuid(node.hostId()));
         String suffix = view.remoteNodeIds().contains(node.id()) ? "-draining" : "";
         row.put("data_center", Values.ofText(metadata.getIdentity().dataCenter() + suffix));
-        row.put("rack", Values.ofText(node.rack()));
+        row.put("rack", Values.ofText(node.rack() + (view.renamedRackNodeIds().contains(node.id()) ? "-refresh" : "")));
         row.put("release_version", Values.ofText(SystemTables.RELEASE_VERSION));
         row.put("schema_version", schemaVersion);
-        row.put("tokens", Objects.requireNonNullElse(tokens.findColumn(node.id(), view), TokenColumns.EMPTY_COLUMN));
+        row.put("tokens", Objects.requireNonNullElse(findTokens(node), TokenColumns.EMPTY_COLUMN));
         return row;
     }
 }

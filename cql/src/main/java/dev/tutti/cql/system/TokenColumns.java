@@ -40,6 +40,11 @@ final class TokenColumns {
         return (view.hasTokensPerRange() ? perRangeColumns : advertisedColumns).get(nodeId);
     }
 
+    /** Returns one token that owns almost nothing, since drivers ignore the row of a peer without tokens. */
+    static byte[] createPlaceholderColumn(int nodeId) {
+        return TOKEN_SET.join(List.of(Values.ofText(Long.toString(Long.MIN_VALUE + 1 + nodeId))));
+    }
+
     private static List<Integer> listNodeIds(ClusterMetadata metadata) {
         return metadata.getNodes().stream().map(NodeInfo::id).toList();
     }
