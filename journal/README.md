@@ -195,9 +195,11 @@
 
 ## bugs/cql
 
+- [A conditional batch kept its write to a row that it deleted](bugs/cql/conditional-batch-keeps-deleted-row.md)
 - [Earlier deletes failed a large count](bugs/cql/earlier-deletes-fail-large-count.md)
 - [A row with one element grew with every update](bugs/cql/exact-clustering-growth.md)
 - [Updates of other columns fail a large response that selects an inexact key](bugs/cql/exact-clustering-reports-change.md)
+- [The result of a failed condition differed from Cassandra's](bugs/cql/failed-condition-result.md)
 - [Writes at the head of a partition failed large limits and filtered pages](bugs/cql/head-writes-fail-large-response.md)
 - [A delayed conditional DELETE removed the same client's next lease](bugs/cql/late-conditional-write.md)
 - [A SELECT of 296 characters blocked a shard for half an hour](bugs/cql/nested-type-hints.md)
@@ -212,6 +214,7 @@
 - [The cells of a tuple key hid rows from b18cc03 during an upgrade](bugs/cql/tuple-cells-during-upgrade.md)
 - [A pause during a round made a replica skip writes for good](bugs/cql/unanswerable-total-matches-zero.md)
 - [Four results differed from Cassandra's without being documented](bugs/cql/undocumented-cql-differences.md)
+- [Five results differed from Cassandra's](bugs/cql/values-differ-from-cassandra.md)
 - [A duration of zero was exported as nothing](bugs/cql/zero-duration.md)
 
 ## bugs/disk-faults
@@ -286,12 +289,14 @@
 - [Python abandoned a node that had refused a login](bugs/drivers/python-abandons-node.md)
 - [Recipes of the manual lost data](bugs/drivers/recipes-lose-data.md)
 - [A rolling restart failed conditional writes with an unknown outcome](bugs/drivers/restart-fails-conditional-writes.md)
+- [Tutti's own events made drivers abort running requests](bugs/drivers/ring-change-aborts-requests.md)
 - [Open sessions kept a node's old rack](bugs/drivers/set-rack-without-event.md)
 
 ## bugs/limits
 
 - [The wait for admission was missing from a statement's age](bugs/limits/admission-wait-before-arrival.md)
 - [The kernel killed a node whose block cache shrank too late](bugs/limits/block-cache-shrinks-too-late.md)
+- [Many conditions on one list delayed other clients](bugs/limits/conditions-decode-column-repeatedly.md)
 - [The limits on a statement's cost refused statements that b18cc03 served](bugs/limits/cost-limits-refuse-valid-statements.md)
 - [Sorted files exhausted the descriptors](bugs/limits/descriptor-exhaustion.md)
 - [A schema change after a failed one skipped the survey of the heaps](bugs/limits/heap-survey-skipped-after-timeout.md)
@@ -380,6 +385,7 @@
 ## bugs/schema
 
 - [A cut-off node acknowledged writes that a successful change had voided](bugs/schema/cut-off-node-old-schema.md)
+- [The output of DESCRIBE could not be run after ALTER](bugs/schema/describe-not-replayable.md)
 - [A repeated DROP IF EXISTS succeeded before the drop was in force](bugs/schema/drop-if-exists-not-in-force.md)
 - [A TRUNCATE whose coordinator died deleted later writes](bugs/schema/late-truncate.md)
 - [Keyspaces with many ranges exhausted every heap](bugs/schema/many-keyspaces.md)

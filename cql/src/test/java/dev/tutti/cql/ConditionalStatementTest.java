@@ -15,6 +15,7 @@ import dev.tutti.cql.protocol.QueryOptions;
 import dev.tutti.replication.request.RequestFailure;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -123,13 +124,16 @@ class ConditionalStatementTest {
     }
 
     @Test
-    void refusesConditionsThatTakeTooMuchWork() {
-        client.run(CREATE_TABLE, "INSERT INTO t (k, c, b) VALUES (1, 1, 0x" + "01".repeat(400_000) + ")");
+    void decodesEachColumnOnceForAllItsConditions() {
+        client.run(
+                "CREATE TABLE t (k int PRIMARY KEY, v int, b blob, l list<int>)",
+                "INSERT INTO t (k, b, l) VALUES (1, 0x" + "01".repeat(400_000) + ", " + Collections.nCopies(20_000, 1)
+                        + ")");
 
-        assertThat(client.getError(
-                        "UPDATE t SET v = 2 WHERE k = 1 AND c = 1 IF v = null" + " AND b != 0x".repeat(2_000)))
-                .startsWith("INVALID")
-                .contains("limit");
+        // Decoding for each condition would exceed the limit on the work of a statement.
+        assertThat(client.select("UPDATE t SET v = 2 WHERE k = 1 IF v = null"
+                        + " AND b != 0x AND l[7] = 1 AND l CONTAINS 1".repeat(2_000)))
+                .containsExactly("true");
     }
 
     @Test

@@ -50,6 +50,18 @@ class JsonTest {
     }
 
     @Test
+    void treatsEmptyValuesLikeCassandra() {
+        client.run(
+                "CREATE TABLE empty_values (k int PRIMARY KEY, i int, t text, b boolean, v varint)",
+                "INSERT INTO empty_values JSON '{\"k\": 1, \"i\": \"\", \"t\": \"\", \"b\": \"\"}'");
+
+        assertThat(client.select("SELECT toJson(i), toJson(t), toJson(b) FROM empty_values"))
+                .containsExactly("'null' '\"\"' 'false'");
+        assertThat(client.getError("INSERT INTO empty_values JSON '{\"k\": 1, \"v\": \"\"}'"))
+                .startsWith("INVALID");
+    }
+
+    @Test
     void deletesOmittedColumnsUnlessTheDefaultIsUnset() {
         client.run(
                 "INSERT INTO t JSON '{\"K\": 1, \"v\": \"a\", \"e\": [2, 1]}'",

@@ -54,6 +54,15 @@ class SelectorTest {
     }
 
     @Test
+    void ordersColumnNamesOutsideAsciiLikeCassandra() {
+        client.run(
+                "CREATE TABLE names (k int PRIMARY KEY, \"é\" int, \"中\" int, az int, \"aé\" int, z int)",
+                "INSERT INTO names (k, \"é\", \"中\", az, \"aé\", z) VALUES (0, 1, 2, 3, 4, 5)");
+
+        assertThat(client.select("SELECT * FROM names")).containsExactly("0 1 2 3 4 5");
+    }
+
+    @Test
     void namesResultColumnsLikeCassandra() {
         assertThat(client.prepare("SELECT count(*), count(v), cast(v AS text), m[1], m[1..?] FROM t")
                         .resultMetadata

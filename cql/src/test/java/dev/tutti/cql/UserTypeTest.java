@@ -16,6 +16,7 @@ import dev.tutti.cql.types.NativeType;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +46,48 @@ class UserTypeTest {
             value.putInt(Integer.BYTES).putInt(field);
         }
         return value.flip();
+    }
+
+    @Test
+    void hasNoWritetimeOrTtlForNullFieldOfFrozenValue() {
+        client.run("INSERT INTO t (k, c, s) VALUES (1, {x: 1}, {origin: {x: 1}}) USING TTL 100");
+
+        assertThat(client.select("SELECT writetime(s.name), ttl(s.name), ttl(s.origin.y), ttl(s.origin.x) FROM t"))
+                .containsExactly("null null null 100");
+    }
+
+    @Test
+    void comparesTtlListsWithNullItems() {
+        client.run(
+                "CREATE TABLE p (k int PRIMARY KEY, v point)",
+                "UPDATE p USING TTL 100 SET v.x = 1 WHERE k = 1",
+                "UPDATE p USING TTL 200 SET v.y = 1 WHERE k = 2");
+
+        assertThat(client.select("SELECT toJson(min(ttl(v))), toJson(max(ttl(v))) FROM p"))
+                .containsExactly("'[null, 200]' '[100, null]'");
+    }
+
+    @Test
+    void refusesToAddNonFrozenColumnWithNonFrozenCollectionField() {
+        assertThat(client.getError("ALTER TABLE t ADD n shape"))
+                .startsWith("INVALID")
+                .contains("frozen<shape>");
+    }
+
+    @Test
+    void describesExecutableSchemaAfterCollectionIsAddedToTypeOfNonFrozenColumn() {
+        client.run(
+                "CREATE TYPE device (name text)",
+                "CREATE TABLE players (k int PRIMARY KEY, output device)",
+                "ALTER TYPE device ADD presets list<int>");
+        List<String> statements = Stream.of("TYPE device", "TABLE players")
+                .map(object -> client.select("DESCRIBE " + object).getFirst())
+                .map(row -> row.substring(row.indexOf("CREATE"), row.lastIndexOf(';'))
+                        .replace("''", "'"))
+                .toList();
+
+        client.run("DROP TABLE players", "DROP TYPE device");
+        statements.forEach(client::run);
     }
 
     @Test

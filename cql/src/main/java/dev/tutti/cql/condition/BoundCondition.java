@@ -1,18 +1,13 @@
 package dev.tutti.cql.condition;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
-import dev.tutti.core.bytes.Bytes;
 import dev.tutti.cql.protocol.Wire;
 import dev.tutti.cql.schema.Column;
 import dev.tutti.cql.schema.Table;
 import dev.tutti.cql.types.CollectionType;
 import dev.tutti.cql.types.CqlType;
-import dev.tutti.cql.types.UserType;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -55,53 +50,21 @@ record BoundCondition(
     }
 
     /** @param value the column's, or null */
-    boolean isSatisfiedBy(byte @Nullable [] value) {
+    boolean isSatisfiedBy(@Nullable TestedValue value) {
         if (value == null) {
-            return accepts(column.type(), null);
+            return accepts(null);
         }
-        if (selector == null && !operator.testsItems()) {
-            return accepts(column.type(), value);
+        if (selector != null) {
+            return accepts(value.findPart(selector));
         }
-        if (column.type() instanceof UserType type) {
-            int fieldIndex = Bytes.getInt(requireNonNull(selector), 0);
-            return accepts(
-                    type.getTuple().componentTypes().get(fieldIndex),
-                    UserType.readField(new ByteReader(value), fieldIndex));
-        }
-        var type = (CollectionType) column.type();
-        List<byte[]> items = type.split(value);
-        return selector == null
-                ? acceptsAnyItem(type, items)
-                : accepts(type.itemTypes().getLast(), findElement(type, items, selector));
+        return operator.testsItems()
+                ? operands.stream()
+                        .anyMatch(operand -> operand != null
+                                && value.containsItem(operand, operator == ConditionOperator.CONTAINS_KEY))
+                : accepts(value.getOrderedValue());
     }
 
-    private boolean acceptsAnyItem(CollectionType type, List<byte[]> items) {
-        int entryLength = type.itemTypes().size();
-        for (int index = operator == ConditionOperator.CONTAINS_KEY ? 0 : entryLength - 1;
-                index < items.size();
-                index += entryLength) {
-            if (accepts(getItemType(type, operator), items.get(index))) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    private static byte @Nullable [] findElement(CollectionType type, List<byte[]> items, byte[] selector) {
-        if (type.kind() == CollectionType.Kind.LIST) {
-            int index = Bytes.getInt(selector, 0);
-            return index < items.size() ? items.get(index) : null;
-        }
-        for (int index = 0; index < items.size(); index += 2) {
-            if (Arrays.equals(type.getKeyType().toOrderedBytes(items.get(index)), selector)) {
-                return items.get(index + 1);
-            }
-        }
-        return null;
-    }
-
-    private boolean accepts(CqlType type, byte @Nullable [] value) {
-        byte[] encoded = value == null ? null : type.toOrderedBytes(value);
+    private boolean accepts(byte @Nullable [] encoded) {
         for (byte[] operand : operands) {
             if (operator.accepts(encoded, operand)) {
                 return true;

@@ -1,5 +1,6 @@
 package dev.tutti.cql.condition;
 
+import dev.tutti.cluster.metadata.ColumnKind;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.cql.execution.ColumnSpec;
@@ -12,6 +13,7 @@ import dev.tutti.cql.schema.Column;
 import dev.tutti.cql.schema.Table;
 import dev.tutti.cql.types.NativeType;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.NavigableSet;
@@ -23,7 +25,7 @@ import java.util.stream.Stream;
  * tested rows that exist, with the columns that Cassandra shows.
  *
  * @param isBatch whether the rows need their keys
- * @param writesStaticRow whether some statement of the request writes a static column
+ * @param writesStaticRow whether some statement with a condition writes a static column
  * @param writesRegularRow whether some statement selects a row other than the static row
  */
 public record ConditionalResult(
@@ -54,8 +56,8 @@ public record ConditionalResult(
                 conditions.getClauses().stream().anyMatch(clause -> clause.kind != IfClause.Kind.COLUMNS);
         List<Column> columns =
                 testsExistence ? table.getColumns() : isBatch ? prependKey(table, testedColumns) : testedColumns;
-        Predicate<Column> isShown = column -> !testsExistence
-                || column.kind().isPrimaryKey()
+        // Cassandra reads only these columns, and finds no row that has none of them and no marker.
+        Predicate<Column> isShown = column -> column.kind().isPrimaryKey()
                 || (column.isStatic() ? writesStaticRow : writesRegularRow)
                 || testedColumns.contains(column);
         NavigableSet<byte[]> rowKeys = conditions.getRegularRowKeys();
@@ -65,12 +67,14 @@ public record ConditionalResult(
         int rowCount = 0;
         // With conditions on static columns alone, the first row shows that the partition exists.
         while ((rowCount == 0 || !rowKeys.isEmpty()) && view.next()) {
-            if (rowKeys.isEmpty() || rowKeys.contains(view.copyRowKey())) {
+            if (rowKeys.isEmpty()
+                    ? view.hasRowMarker() || hasValue(view, ColumnKind.REGULAR, isShown)
+                    : rowKeys.contains(view.copyRowKey())) {
                 writeRow(view, columns, isShown, rows);
                 rowCount++;
             }
         }
-        if (rowCount == 0 && view.hasLiveStaticRow() && (rowKeys.isEmpty() || hasStaticValue(view, columns, isShown))) {
+        if (rowCount == 0 && hasValue(view, ColumnKind.STATIC, isShown)) {
             writeRow(view, columns, isShown, rows);
             rowCount++;
         }
@@ -81,12 +85,14 @@ public record ConditionalResult(
         }
     }
 
+    /** As in Cassandra, the regular columns of each statement precede its static ones. */
     private List<Column> listTestedColumns() {
         var columns = new LinkedHashMap<Integer, Column>();
         for (IfClause clause : conditions.getClauses()) {
-            for (CompiledCondition condition : clause.conditions) {
-                columns.putIfAbsent(condition.column().id(), condition.column());
-            }
+            clause.conditions.stream()
+                    .map(CompiledCondition::column)
+                    .sorted(Comparator.comparing(Column::isStatic))
+                    .forEachOrdered(column -> columns.putIfAbsent(column.id(), column));
         }
         return List.copyOf(columns.values());
     }
@@ -97,9 +103,9 @@ public record ConditionalResult(
                 .toList();
     }
 
-    private static boolean hasStaticValue(RowView view, List<Column> columns, Predicate<Column> isShown) {
-        for (Column column : columns) {
-            if (column.isStatic() && isShown.test(column)) {
+    private boolean hasValue(RowView view, ColumnKind kind, Predicate<Column> isShown) {
+        for (Column column : conditions.getTable().getColumns()) {
+            if (column.kind() == kind && isShown.test(column)) {
                 view.openCells(column);
                 if (view.nextCell(column)) {
                     return true;

@@ -8,9 +8,11 @@ import dev.tutti.cql.execution.RowView;
 import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.Wire;
+import dev.tutti.cql.schema.Column;
 import dev.tutti.cql.schema.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -112,10 +114,22 @@ public final class RowConditions {
 
     private static boolean areSatisfied(
             List<BoundCondition> conditions, RowView view, ByteWriter buffer, EvaluationBudget budget) {
-        for (BoundCondition condition : conditions) {
-            view.writeValue(condition.column(), buffer.clear());
-            budget.addWork((long) buffer.length() + view.estimateSearchCost(condition.column()));
-            if (!condition.isSatisfiedBy(Wire.readBytes(new ByteReader(buffer.array(), 0, buffer.length())))) {
+        // One column's value is held at a time.
+        var sortedConditions = new ArrayList<>(conditions);
+        sortedConditions.sort(
+                Comparator.comparingInt(condition -> condition.column().id()));
+        int columnId = -1;
+        TestedValue value = null;
+        for (BoundCondition condition : sortedConditions) {
+            Column column = condition.column();
+            if (column.id() != columnId) {
+                columnId = column.id();
+                view.writeValue(column, buffer.clear());
+                budget.addWork((long) buffer.length() + view.estimateSearchCost(column));
+                byte[] bytes = Wire.readBytes(new ByteReader(buffer.array(), 0, buffer.length()));
+                value = bytes == null ? null : new TestedValue(column.type(), bytes);
+            }
+            if (!condition.isSatisfiedBy(value)) {
                 return false;
             }
         }

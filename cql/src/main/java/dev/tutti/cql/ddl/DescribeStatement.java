@@ -16,8 +16,10 @@ import dev.tutti.cql.schema.Column;
 import dev.tutti.cql.schema.SchemaCatalog;
 import dev.tutti.cql.schema.Table;
 import dev.tutti.cql.schema.TuningOption;
+import dev.tutti.cql.schema.TypeScope;
 import dev.tutti.cql.term.Compilation;
 import dev.tutti.cql.types.NativeType;
+import dev.tutti.cql.types.UserType;
 import dev.tutti.cql.types.Values;
 import java.util.Comparator;
 import java.util.List;
@@ -156,11 +158,24 @@ public final class DescribeStatement {
                 .map(type -> describeType(keyspaceName, type));
     }
 
-    private static List<String> describeType(String keyspaceName, TypeMetadata type) {
+    /**
+     * ALTER TYPE can add a non-frozen collection to the type of a non-frozen column, although CREATE TABLE refuses such a
+     * column. A field is one cell in either case, so it is described as frozen.
+     */
+    private List<String> describeType(String keyspaceName, TypeMetadata type) {
+        TypeScope types = catalog.getTypes(keyspaceName);
+        boolean hasNonFrozenColumn = type.fields().stream()
+                        .anyMatch(field -> types.parseType(field.type()).isMultiCell())
+                && catalog.getTables(keyspaceName).stream()
+                        .flatMap(table -> table.getColumns().stream())
+                        .anyMatch(column -> column.type() instanceof UserType userType
+                                && userType.isMultiCell()
+                                && userType.getMetadata().name().equals(type.name()));
         String keyspace = Syntax.formatName(keyspaceName);
         String name = Syntax.formatName(type.name());
         String definition = type.fields().stream()
-                .map(field -> Syntax.formatName(field.name()) + " " + field.type())
+                .map(field -> Syntax.formatName(field.name()) + " "
+                        + (hasNonFrozenColumn ? types.parseType(field.type()).freeze() : field.type()))
                 .collect(Collectors.joining(",\n    ", "CREATE TYPE " + keyspace + "." + name + " (\n    ", "\n);"));
         return List.of(keyspace, "type", name, definition);
     }

@@ -225,6 +225,10 @@ public final class RowView {
         return isAtRegularRow;
     }
 
+    public boolean hasRowMarker() {
+        return slots[Atoms.ROW_MARKER_COLUMN * SLOT_LENGTH + LAST_ROW_NUMBER] == rowNumber;
+    }
+
     public byte[] copyRowKey() {
         return row.copyKey();
     }

@@ -53,6 +53,8 @@ public final class Table {
                         column.isDescending()))
                 .sorted(Comparator.comparing(Column::kind)
                         .thenComparingInt(Column::position)
+                        // As in Cassandra, a name that begins outside ASCII precedes the others.
+                        .thenComparing(column -> column.name().compareTo("\u0080") < 0)
                         .thenComparing(column -> Values.ofText(column.name()), Arrays::compareUnsigned))
                 .toList();
         columns.forEach(column -> columnsByName.put(column.name(), column));

@@ -43,7 +43,6 @@ public record TableDefinition(List<ColumnDefinition> columns) {
                 continue;
             }
             ColumnDefinition column = parseColumn(element.columnDefinition(), types);
-            checkFieldsAreFrozen(types.parseType(column.type()), types);
             if (declared.put(column.name(), column) != null) {
                 throw CqlException.invalid("Duplicate column " + column.name());
             }
@@ -77,6 +76,7 @@ public record TableDefinition(List<ColumnDefinition> columns) {
             throw CqlException.unsupported("masked columns");
         }
         CqlType type = TypeResolver.resolve(definition.type(), types);
+        checkFieldsAreFrozen(type, types);
 
         // The printed form spells out implicit frozen<>, and must still be within the parser's nesting limit.
         StatementParser.parseType(type.toString());

@@ -1,7 +1,11 @@
 package dev.tutti.cql.term;
 
+import dev.tutti.core.bytes.ByteReader;
+import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.cql.execution.StatementAttempt;
+import dev.tutti.cql.protocol.Wire;
+import dev.tutti.cql.types.CollectionType;
 import dev.tutti.cql.types.CqlType;
 import dev.tutti.cql.types.NativeType;
 import dev.tutti.cql.types.Numbers;
@@ -105,13 +109,30 @@ public abstract sealed class Accumulator implements Cloneable {
             if (candidate == null) {
                 return;
             }
-            byte[] orderedCandidate = type.toOrderedBytes(candidate);
+            byte[] orderedCandidate = encodeOrdered(candidate);
             attempt.getBudget().addWork(Math.max(orderedCandidate.length, Numbers.estimateCost(type, candidate)));
             int comparison = Arrays.compareUnsigned(orderedCandidate, orderedValue);
             if (value == null || (isMaximum ? comparison > 0 : comparison < 0)) {
                 value = candidate;
                 orderedValue = orderedCandidate;
             }
+        }
+
+        /** Unlike a stored list, the WRITETIME or TTL of a column that is not frozen can have null items. They sort first. */
+        private byte[] encodeOrdered(byte[] candidate) {
+            if (!(type instanceof CollectionType list) || list.kind() != CollectionType.Kind.LIST) {
+                return type.toOrderedBytes(candidate);
+            }
+            var input = new ByteReader(candidate);
+            var output = new ByteWriter();
+            for (int itemCount = input.readInt(); itemCount > 0; itemCount--) {
+                byte[] item = Wire.readBytes(input);
+                output.writeBoolean(item != null);
+                if (item != null) {
+                    list.itemTypes().getFirst().encodeOrdered(item, output);
+                }
+            }
+            return output.toByteArray();
         }
 
         @Override

@@ -59,6 +59,10 @@ enum CellProperty {
             if (isList) {
                 return computeList(attempt, row, column);
             }
+            // A field within a frozen value shares the cell of that value, even if it is null.
+            if (selectedIndex >= 0 && argument.term().evaluateArgument(attempt) == null) {
+                return null;
+            }
             for (AtomCursor cell = row.openCells(column); row.nextCell(column); ) {
                 if (!isMultiCell || row.getFieldIndex() == selectedIndex) {
                     return compute(cell, attempt);

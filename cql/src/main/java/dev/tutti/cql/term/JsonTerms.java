@@ -9,6 +9,7 @@ import dev.tutti.cql.schema.Table;
 import dev.tutti.cql.types.CqlType;
 import dev.tutti.cql.types.JsonDecoder;
 import dev.tutti.cql.types.JsonEncoder;
+import dev.tutti.cql.types.NativeType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -52,9 +53,17 @@ public final class JsonTerms {
     private JsonTerms() {}
 
     static Term createToJson(Term argument, CqlType type) {
+        // As in Cassandra, a function takes a scalar of length zero for null, unless that is a text or a blob.
+        boolean isEmptyNull = type instanceof NativeType
+                && type != NativeType.ASCII
+                && type != NativeType.TEXT
+                && type != NativeType.BLOB;
         return attempt -> {
             try (var conversion = new Conversion(attempt)) {
-                return conversion.createEncoder().encodeValue(type, argument.evaluateArgument(attempt));
+                byte[] value = argument.evaluateArgument(attempt);
+                return conversion
+                        .createEncoder()
+                        .encodeValue(type, isEmptyNull && value != null && value.length == 0 ? null : value);
             }
         };
     }

@@ -181,6 +181,7 @@ public final class JsonDecoder {
                     case UUID, TIMEUUID -> UUID_PATTERN.matcher(text).matches();
                     case BLOB -> BLOB_PATTERN.matcher(text).matches();
                     case BOOLEAN -> BOOLEAN_PATTERN.matcher(text).matches();
+                    case VARINT -> !text.isEmpty();
                     // An escape can denote half of a surrogate pair, which UTF-8 would store as a question mark.
                     default -> UTF_8.newEncoder().canEncode(text);
                 };
@@ -191,8 +192,12 @@ public final class JsonDecoder {
         if (!isValid) {
             throw createMismatchError(parser, "a value of type " + type);
         }
-        return Literal.ofType(type, type == NativeType.DURATION && text.isEmpty() ? "0s" : text)
-                .toValue(type);
+        String emptyText = switch (type) {
+            case DURATION -> "0s";
+            case BOOLEAN -> "false";
+            default -> "";
+        };
+        return Literal.ofType(type, text.isEmpty() ? emptyText : text).toValue(type);
     }
 
     private static void checkToken(JsonParser parser, JsonToken expected, String description) throws IOException {

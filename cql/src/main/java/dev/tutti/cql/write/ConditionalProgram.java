@@ -10,7 +10,7 @@ import java.util.List;
 /**
  * What a replica needs to execute a conditional request; see {@link dev.tutti.replication.request.ConditionalUpdate#program}.
  *
- * @param templateTimestamp the timestamp of rows, which the replica may raise. Deletions of rows and replaced
+ * @param templateTimestamp the timestamp of rows, which the replica may raise. Deletions of ranges and replaced
  *     collections have the one before it.
  * @param edits the operations whose atoms depend on a stored list, in the order of the request
  */

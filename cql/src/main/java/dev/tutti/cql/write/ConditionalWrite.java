@@ -67,7 +67,7 @@ final class ConditionalWrite implements RequestCallback<byte[]> {
             throw CqlException.invalid("A batch with conditions cannot span several partitions");
         }
         key = keys.getFirst();
-        writesStaticRow |= plan.writesStaticRow();
+        writesStaticRow |= plan.isConditional() && plan.writesStaticRow();
         writesRegularRow |= plan.selectsRegularRow();
         hasTtl |= hasExpiry;
     }

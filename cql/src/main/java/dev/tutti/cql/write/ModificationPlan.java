@@ -310,9 +310,9 @@ public final class ModificationPlan implements Plan {
             if (effect == RowEffect.INSERT) {
                 cells.writeCell(Atoms.ROW_MARKER_COLUMN, null, Bytes.EMPTY);
             } else if (effect == RowEffect.DELETE) {
-                // As in Cassandra, a conditional batch keeps what it writes into the rows that it deletes.
-                rows.writeTombstone(
-                        Atoms.ROW_TOMBSTONE_COLUMN, null, cells.timestamp() - (write.getConditional() == null ? 0 : 1));
+                // As in Cassandra, a conditional batch keeps what it writes into a partition or range that it deletes.
+                boolean keepsWrites = write.getConditional() != null && rowKey[0] != RowKeys.REGULAR;
+                rows.writeTombstone(Atoms.ROW_TOMBSTONE_COLUMN, null, cells.timestamp() - (keepsWrites ? 1 : 0));
             }
             for (CellOperation operation : group) {
                 operation.write(attempt, cells);
