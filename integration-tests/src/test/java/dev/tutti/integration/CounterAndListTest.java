@@ -8,6 +8,8 @@ import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import dev.tutti.bench.client.DriverErrors;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -135,6 +137,26 @@ class CounterAndListTest {
                 .assertSuccess("42");
         cluster.runCql("DESCRIBE KEYSPACE first")
                 .assertSuccess("device device", "tracks list<text>", "total counter static");
+    }
+
+    /** A parallel export interleaves partitions, and each of its pages has the static counters of another moment. */
+    @Test
+    void importsEachStaticCounterOnce() throws IOException {
+        createKeyspace("imported");
+        Path file =
+                Files.writeString(directory.resolve("plays.csv"), "1,1,,1\n2,1,20,2\n1,2,10,3\n2,2,20,4\n1,3,11,5\n");
+
+        cluster.runCql(
+                        ("CREATE TABLE imported.plays (k int, c int, total counter STATIC, n counter, PRIMARY KEY (k, c));"
+                                        + " COPY imported.plays (k, c, total, n) FROM '%s' WITH HEADER = false")
+                                .formatted(file))
+                .assertSuccess();
+
+        try (CqlSession session = cluster.connectWithDefaults()) {
+            String text = "SELECT max(total), sum(n) FROM imported.plays WHERE k = ";
+            assertThat(selectRow(session, text + 1).getFormattedContents()).contains(":10,", ":9]");
+            assertThat(selectRow(session, text + 2).getFormattedContents()).contains(":20,", ":6]");
+        }
     }
 
     private static void createKeyspace(String name) {

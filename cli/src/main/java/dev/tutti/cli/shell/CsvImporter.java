@@ -26,6 +26,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -102,7 +103,10 @@ final class CsvImporter {
                 .filter(index -> reader.isPartitionLevel(columns.get(index)))
                 .toList();
         var inserts = new HashMap<List<Integer>, PreparedStatement>();
-        List<@Nullable ByteBuffer> previousPartition = List.of();
+        List<Integer> keyIndexes = partitionIndexes.stream()
+                .filter(index -> !columns.get(index).isStatic())
+                .toList();
+        var staticCounters = new StaticCounterFilter();
         for (var row = reader.readRow(); row.isPresent(); row = reader.readRow()) {
             List<@Nullable ByteBuffer> values = row.get();
             List<Integer> indexes = reader.isStaticOnly(values) ? partitionIndexes : allIndexes;
@@ -111,20 +115,15 @@ final class CsvImporter {
                     _ -> prepareInsert(indexes.stream().map(columns::get).toList()));
             BoundStatementBuilder statement = insert.boundStatementBuilder().setConsistencyLevel(consistency);
             long byteCount = 0;
-            // Each exported row of a partition repeats its static counters, which must be added once.
-            boolean skipsStaticColumns = false;
-            if (hasCounters) {
-                List<@Nullable ByteBuffer> partition =
-                        partitionIndexes.stream().map(values::get).toList();
-                skipsStaticColumns = partition.equals(previousPartition);
-                previousPartition = partition;
-            }
             for (int index = 0; index < indexes.size(); index++) {
                 // Null values stay unset, so that they write no tombstones.
-                ByteBuffer value = values.get(indexes.get(index));
+                int columnIndex = indexes.get(index);
+                ByteBuffer value = values.get(columnIndex);
+                boolean isStaticCounter =
+                        hasCounters && columns.get(columnIndex).isStatic();
                 if (value != null
-                        && !(skipsStaticColumns
-                                && columns.get(indexes.get(index)).isStatic())) {
+                        && (!isStaticCounter
+                                || staticCounters.tryAddCounter(selectValues(values, keyIndexes), columnIndex))) {
                     statement = statement.setBytesUnsafe(index, value);
                     byteCount += Integer.BYTES + value.remaining();
                 }
@@ -138,6 +137,12 @@ final class CsvImporter {
                 pendingWrites.awaitAllWrites();
             }
         }
+    }
+
+    private static List<ByteBuffer> selectValues(List<@Nullable ByteBuffer> values, List<Integer> keyIndexes) {
+        return keyIndexes.stream()
+                .map(index -> Objects.requireNonNull(values.get(index)))
+                .toList();
     }
 
     private PreparedStatement prepareInsert(List<ColumnMetadata> columns) {
