@@ -17,6 +17,7 @@ import dev.tutti.storage.StorageEngine;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,25 +66,39 @@ public final class Handover {
     private CompletableFuture<HandoverReport> handOverShards(List<StorageEngine> engines) {
         LOGGER.warn("{}. Handing its unrepaired writes to the members", exclusion.getMessage());
         ClusterMetadata metadata = exclusion.getMetadata();
-        var report = HandoverReport.createEmpty();
-        CompletableFuture<Void> handovers = CompletableFuture.completedFuture(null);
-        for (int index = 0; index < engines.size(); index++) {
-            int shard = index;
-            handovers = handovers
-                    .thenCompose(_ -> new ShardHandover(
-                                    loop,
-                                    environment.shards().get(shard).eventLoop(),
-                                    engines.get(shard),
-                                    Shards.selectRanges(shard, engines.size(), metadata.getRangeCount()),
-                                    exclusion,
-                                    client)
-                            .run())
-                    .thenAccept(report::addReport);
-        }
+        List<ShardHandover> shards = IntStream.range(0, engines.size())
+                .mapToObj(shard -> new ShardHandover(
+                        loop,
+                        environment.shards().get(shard).eventLoop(),
+                        engines.get(shard),
+                        Shards.selectRanges(shard, engines.size(), metadata.getRangeCount()),
+                        exclusion,
+                        client))
+                .toList();
         long timeoutNanos =
                 RECORD_TIMEOUT_INTERVALS * settings.cluster().probeInterval().toNanos();
-        return handovers.thenCompose(
-                _ -> recordFile.write(Cbor.encode(report)).applyToEither(loop.delay(timeoutNanos), _ -> report));
+        return Futures.repeatWhile(loop, () -> runPasses(shards)).thenCompose(_ -> {
+            var report = HandoverReport.createEmpty();
+            shards.forEach(shard -> report.addReport(shard.getReport()));
+            return recordFile.write(Cbor.encode(report)).applyToEither(loop.delay(timeoutNanos), _ -> report);
+        });
+    }
+
+    /**
+     * Gives each incomplete shard one pass, so that a partition that keeps failing delays no other. Returns whether further
+     * passes follow, and fails if they have stopped making progress.
+     */
+    private CompletableFuture<Boolean> runPasses(List<ShardHandover> shards) {
+        CompletableFuture<Void> passes = CompletableFuture.completedFuture(null);
+        for (ShardHandover shard : shards) {
+            passes = shard.isComplete() ? passes : passes.thenCompose(_ -> shard.runPass());
+        }
+        return passes.thenCompose(_ -> shards.stream().allMatch(ShardHandover::isComplete)
+                ? CompletableFuture.completedFuture(false)
+                : client.delayRetry(shards.stream()
+                        .mapToLong(ShardHandover::getProgressNanos)
+                        .max()
+                        .orElseThrow()));
     }
 
     private HandoverException describeReport(HandoverReport report) {

@@ -2,7 +2,6 @@ package dev.tutti.replication.handover;
 
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
-import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.EventLoop;
@@ -20,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +28,23 @@ final class HandoverClient {
     private static final Logger LOGGER = LoggerFactory.getLogger(HandoverClient.class);
 
     private static final int PROGRESS_TIMEOUT_INTERVALS = 300;
+
+    /** The refused timestamp rises with time, so each further cut of a partition keeps twice the distance from it. */
+    private static final long FIRST_CUT_MARGIN_MICROS = 10_000;
+
+    private static final int MAX_CUT_COUNT = 16;
+
+    /** @param cutCount how often backdated writes have been left out of rows */
+    private record PendingPartition(UnrepairedRows rows, int cutCount) {
+        @Nullable
+        PendingPartition selectNewerWrites(Response response) {
+            Long refusedTimestamp = response.refusedTimestamps().get(rows.key().tableId());
+            UnrepairedRows newerRows = refusedTimestamp == null || cutCount == MAX_CUT_COUNT
+                    ? null
+                    : rows.selectNewerWrites(refusedTimestamp + (FIRST_CUT_MARGIN_MICROS << cutCount));
+            return newerRows == null ? null : new PendingPartition(newerRows, cutCount + 1);
+        }
+    }
 
     private final EventLoop loop;
     private final Rpc rpc;
@@ -55,31 +72,50 @@ final class HandoverClient {
 
     /**
      * Gives listener one outcome per partition. It repeats those that have failed while their number falls, and fails if no
-     * member answers within the progress timeout.
+     * member answers within the progress timeout. Of a backdated partition, it sends the newer writes.
      */
-    CompletableFuture<Void> sendPartitions(List<Mutation> partitions, BiConsumer<PartitionKey, Outcome> listener) {
-        var pending = new ArrayList<>(partitions);
+    CompletableFuture<Void> sendPartitions(
+            List<UnrepairedRows> partitions, BiConsumer<PartitionKey, Outcome> listener) {
+        var pending = new ArrayList<PendingPartition>();
+        partitions.forEach(partition -> pending.add(new PendingPartition(partition, 0)));
         long startNanos = getNowNanos();
         return Futures.repeatWhile(
                 loop,
                 () -> pending.isEmpty()
                         ? CompletableFuture.completedFuture(false)
-                        : callMember(new Request(metadata.getIdentity().id(), metadata.getEpoch(), pending))
-                                .thenApply(response -> removeCompleted(pending, response.outcomes(), listener))
+                        : callMember(createRequest(pending))
+                                .thenApply(response -> removeCompleted(pending, response, listener))
                                 .exceptionallyCompose(_ -> delayRetry(startNanos)));
+    }
+
+    private Request createRequest(List<PendingPartition> pending) {
+        return new Request(
+                metadata.getIdentity().id(),
+                metadata.getEpoch(),
+                pending.stream()
+                        .map(partition -> partition.rows().createMutation())
+                        .toList());
     }
 
     /** Returns whether a partition remains pending. */
     private static boolean removeCompleted(
-            List<Mutation> pending, List<Outcome> outcomes, BiConsumer<PartitionKey, Outcome> listener) {
-        boolean hasProgress = outcomes.stream().anyMatch(outcome -> outcome != Outcome.FAILED);
-        List<Mutation> sent = List.copyOf(pending);
+            List<PendingPartition> pending, Response response, BiConsumer<PartitionKey, Outcome> listener) {
+        boolean hasProgress = response.outcomes().stream().anyMatch(outcome -> outcome != Outcome.FAILED);
+        List<PendingPartition> sent = List.copyOf(pending);
         pending.clear();
         for (int index = 0; index < sent.size(); index++) {
-            if (hasProgress && outcomes.get(index) == Outcome.FAILED) {
-                pending.add(sent.get(index));
+            PendingPartition partition = sent.get(index);
+            Outcome outcome = response.outcomes().get(index);
+            PendingPartition next = switch (outcome) {
+                case FAILED -> hasProgress ? partition : null;
+                case BACKDATED -> partition.selectNewerWrites(response);
+                default -> null;
+            };
+            if (next != null) {
+                pending.add(next);
             } else {
-                listener.accept(sent.get(index).key(), outcomes.get(index));
+                boolean isPartial = outcome == Outcome.WRITTEN && partition.cutCount() > 0;
+                listener.accept(partition.rows().key(), isPartial ? Outcome.BACKDATED : outcome);
             }
         }
         return !pending.isEmpty();

@@ -3,6 +3,8 @@ package dev.tutti.replication.handover;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.runtime.RpcMethod;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 
 /** The messages from the control loop of a former member to that of any member. */
@@ -13,9 +15,9 @@ final class HandoverProtocol {
         WRITTEN,
         /** Its table was dropped or truncated. */
         DROPPED,
-        /** The replicas may have purged a tombstone that deletes one of its atoms. */
+        /** The replicas may have purged a tombstone that deletes one of its atoms. Its newer writes may be written. */
         BACKDATED,
-        /** It exceeds the largest write, and sending it in pieces could expose a part of a write. */
+        /** Some of its writes cannot be divided, and together exceed the largest write. */
         TOO_LARGE,
         /** It may succeed later. */
         FAILED
@@ -24,8 +26,15 @@ final class HandoverProtocol {
     /** @param epoch the sender's, so that a table which the receiver does not know is a dropped one */
     record Request(UUID clusterId, long epoch, List<Mutation> partitions) {}
 
-    /** @param failureMessage of one FAILED partition, or empty */
-    record Response(List<Outcome> outcomes, String failureMessage) {}
+    /**
+     * @param failureMessage of one FAILED partition, or empty
+     * @param refusedTimestamps by table id, the highest timestamp for which a partition was BACKDATED; may lack any table
+     */
+    record Response(List<Outcome> outcomes, String failureMessage, Map<Integer, Long> refusedTimestamps) {
+        Response {
+            refusedTimestamps = Objects.requireNonNullElse(refusedTimestamps, Map.of());
+        }
+    }
 
     static final RpcMethod<Request, Response> WRITE = new RpcMethod<>("handover.write", Request.class, Response.class);
 

@@ -13,6 +13,8 @@ import dev.tutti.replication.handover.HandoverProtocol.Response;
 import dev.tutti.replication.request.DataService;
 import dev.tutti.replication.snapshot.BulkWriter;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -42,8 +44,9 @@ public final class HandoverReceiver {
             throw new RpcException("the node has epoch=" + metadata.getEpoch() + " of clusterId="
                     + metadata.getIdentity().id());
         }
+        var refusedTimestamps = new TreeMap<Integer, Long>();
         List<CompletableFuture<Outcome>> writes = request.partitions().stream()
-                .map(partition -> writePartition(metadata, partition))
+                .map(partition -> writePartition(metadata, partition, refusedTimestamps))
                 .toList();
         return Futures.collect(writes)
                 .handle((_, failure) -> new Response(
@@ -52,19 +55,24 @@ public final class HandoverReceiver {
                                 .toList(),
                         failure == null
                                 ? ""
-                                : String.valueOf(Futures.unwrap(failure).getMessage())));
+                                : String.valueOf(Futures.unwrap(failure).getMessage()),
+                        refusedTimestamps));
     }
 
     /** These checks only tell a final refusal from a transient one. The coordinator and the replicas enforce both. */
-    private CompletableFuture<Outcome> writePartition(ClusterMetadata metadata, Mutation partition) {
+    private CompletableFuture<Outcome> writePartition(
+            ClusterMetadata metadata, Mutation partition, Map<Integer, Long> refusedTimestamps) {
         TableMetadata table = metadata.getTable(partition.key().tableId());
         if (table == null) {
             return CompletableFuture.completedFuture(Outcome.DROPPED);
         }
         long minTimestamp = partition.computeTimes().minTimestamp();
         long hlcTime = shard.cluster().getTimeService().getClusterClock().getMicros();
-        if (table.gracePolicy().isBackdated(minTimestamp, hlcTime)
-                || minTimestamp <= shard.convergence().getTimestampFloor(table.id())) {
+        long refusedTimestamp = Math.max(
+                table.gracePolicy().getRefusalHorizonMicros(hlcTime),
+                shard.convergence().getTimestampFloor(table.id()));
+        if (minTimestamp <= refusedTimestamp) {
+            refusedTimestamps.put(table.id(), refusedTimestamp);
             return CompletableFuture.completedFuture(Outcome.BACKDATED);
         }
         return writer.write(partition).thenApply(_ -> Outcome.WRITTEN);

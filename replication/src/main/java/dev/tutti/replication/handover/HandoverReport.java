@@ -71,11 +71,13 @@ record HandoverReport(
     List<String> listRetainedData() {
         var retained = new ArrayList<String>();
         if (countPartitions(Outcome.BACKDATED) > 0) {
-            retained.add(describePartitions(Outcome.BACKDATED) + ", which have a write from before the table's grace"
+            retained.add(describePartitions(Outcome.BACKDATED)
+                    + " in whole or in part, which have a write from before the table's grace"
                     + " period that could undo a purged delete");
         }
         if (countPartitions(Outcome.TOO_LARGE) > 0) {
-            retained.add(describePartitions(Outcome.TOO_LARGE) + ", whose unrepaired writes exceed "
+            retained.add(describePartitions(Outcome.TOO_LARGE)
+                    + " in whole or in part, whose unrepaired writes with one timestamp exceed "
                     + (UnrepairedScan.MAX_PARTITION_BYTES >> 20) + " MiB");
         }
         if (!damagedRanges.isEmpty()) {

@@ -55,12 +55,21 @@ final class ShardHandover {
         progressNanos = client.getNowNanos();
     }
 
-    /** Fails if the passes stop making progress. */
-    CompletableFuture<HandoverReport> run() {
-        return Futures.repeatWhile(controlLoop, this::runPass).thenApply(_ -> report);
+    boolean isComplete() {
+        return pendingRanges.isEmpty();
     }
 
-    private CompletableFuture<Boolean> runPass() {
+    HandoverReport getReport() {
+        return report;
+    }
+
+    /** Returns when a pass last completed a range. */
+    long getProgressNanos() {
+        return progressNanos;
+    }
+
+    /** Sends the pending ranges once. Fails if no member answers. */
+    CompletableFuture<Void> runPass() {
         reportsByRange.clear();
         return CompletableFuture.supplyAsync(this::openScan, shardLoop)
                 .thenComposeAsync(
@@ -68,10 +77,7 @@ final class ShardHandover {
                                 .whenComplete((_, _) -> scan.close()),
                         controlLoop)
                 .thenRun(this::completeRanges)
-                .exceptionallyCompose(this::recoverFromReadFailure)
-                .thenCompose(_ -> pendingRanges.isEmpty()
-                        ? CompletableFuture.completedFuture(false)
-                        : client.delayRetry(progressNanos));
+                .exceptionallyCompose(this::recoverFromReadFailure);
     }
 
     private UnrepairedScan openScan() {
@@ -89,9 +95,14 @@ final class ShardHandover {
     private CompletableFuture<Boolean> sendBatch(UnrepairedScan scan) {
         return controlLoop.submitBlocking(WorkClass.READ, scan::readBatch).thenCompose(batch -> {
             batch.droppedKeys().forEach(key -> recordOutcome(key, Outcome.DROPPED));
-            batch.oversizeKeys().forEach(key -> recordOutcome(key, Outcome.TOO_LARGE));
-            return client.sendPartitions(batch.partitions(), this::recordOutcome)
-                    .thenApply(_ -> !batch.isLast());
+            CompletableFuture<Void> sends = client.sendPartitions(batch.partitions(), this::recordOutcome);
+            for (UnrepairedScan.LargePartition partition : batch.largePartitions()) {
+                var handover = new LargePartitionHandover(
+                        controlLoop, shardLoop, storage, client, partition, metadata.getRangeCount());
+                sends = sends.thenCompose(_ -> handover.run())
+                        .thenAccept(outcome -> recordOutcome(partition.key(), outcome));
+            }
+            return sends.thenApply(_ -> !batch.isLast());
         });
     }
 

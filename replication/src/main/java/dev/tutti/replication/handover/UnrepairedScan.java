@@ -7,9 +7,7 @@ import dev.tutti.cluster.metadata.MemberHistory;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.data.AtomCursor;
-import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
-import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.RowListWriter;
 import dev.tutti.core.data.Tokens;
 import dev.tutti.replication.convergence.state.StoredWatermarks;
@@ -24,24 +22,25 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * Reads the atoms of a shard that no other replica is known to have: those above the range watermark, and all those of a
- * keyspace of which it was the last replica. A partition becomes one mutation, because an atom of one write may have superseded an atom of
- * another. Create it on the shard's loop; advance it off the loop, from one thread at a time.
+ * keyspace of which it was the last replica. A partition is read as a whole, because an atom of one write
+ * may have superseded an atom of another. Create it on the shard's loop; advance it off the loop, from one thread at a time.
  */
 final class UnrepairedScan implements AutoCloseable {
     /** The size of the rows of the largest CQL request. */
     static final int MAX_PARTITION_BYTES = 32 << 20;
 
-    /**
-     * @param droppedKeys the partitions of dropped or truncated tables
-     * @param oversizeKeys the partitions above {@link #MAX_PARTITION_BYTES}
-     */
+    /** A partition above {@link #MAX_PARTITION_BYTES}, whose unrepaired atoms are those above hlcTimeBound. */
+    record LargePartition(PartitionKey key, long hlcTimeBound, boolean isDivisible) {}
+
+    /** @param droppedKeys the partitions of dropped or truncated tables */
     record Batch(
-            List<Mutation> partitions,
+            List<UnrepairedRows> partitions,
             List<PartitionKey> droppedKeys,
-            List<PartitionKey> oversizeKeys,
+            List<LargePartition> largePartitions,
             boolean isLast) {}
 
     private final ClusterMetadata metadata;
@@ -51,8 +50,6 @@ final class UnrepairedScan implements AutoCloseable {
     private final long droppedTableBound;
 
     private final PartitionScanner scanner;
-    private final RowListWriter rows = new RowListWriter();
-    private final AtomCursor atom = new AtomCursor();
 
     UnrepairedScan(
             StorageEngine storage,
@@ -81,13 +78,13 @@ final class UnrepairedScan implements AutoCloseable {
     }
 
     Batch readBatch() throws StorageException {
-        var partitions = new ArrayList<Mutation>();
+        var partitions = new ArrayList<UnrepairedRows>();
         var droppedKeys = new ArrayList<PartitionKey>();
-        var oversizeKeys = new ArrayList<PartitionKey>();
+        var largePartitions = new ArrayList<LargePartition>();
         long batchBytes = 0;
         for (int count = 0; !BulkWriter.isBatchFull(count, batchBytes); count++) {
             if (!scanner.nextPartition()) {
-                return new Batch(partitions, droppedKeys, oversizeKeys, true);
+                return new Batch(partitions, droppedKeys, largePartitions, true);
             }
             PartitionKey key = scanner.getPartitionKey();
             // A proposal that is not committed has not been acknowledged either, and a batch that only this node has
@@ -96,20 +93,21 @@ final class UnrepairedScan implements AutoCloseable {
                 continue;
             }
             TableMetadata table = metadata.getTable(key.tableId());
-            ByteWriter output = readRows(table == null ? droppedTableBound : findBound(table, key));
-            if (output.length() == 0) {
+            long bound = table == null ? droppedTableBound : findBound(table, key);
+            byte[] rows = readRows(scanner, atom -> atom.hlcTime() > bound);
+            if (rows.length == 0) {
                 continue;
             }
             if (table == null) {
                 droppedKeys.add(key);
-            } else if (output.length() > MAX_PARTITION_BYTES) {
-                oversizeKeys.add(key);
+            } else if (rows.length > MAX_PARTITION_BYTES) {
+                largePartitions.add(new LargePartition(key, bound, !table.hasCounters()));
             } else {
-                partitions.add(new Mutation(key, output.toByteArray()));
-                batchBytes += output.length() + key.bytes().length;
+                partitions.add(new UnrepairedRows(key, rows, !table.hasCounters()));
+                batchBytes += rows.length + key.bytes().length;
             }
         }
-        return new Batch(partitions, droppedKeys, oversizeKeys, false);
+        return new Batch(partitions, droppedKeys, largePartitions, false);
     }
 
     @Override
@@ -124,28 +122,26 @@ final class UnrepairedScan implements AutoCloseable {
                 : bounds[Tokens.getRange(key.token(), metadata.getRangeCount())];
     }
 
-    /** Joins the fragments of each row, and stops once the partition's atoms above bound exceed the limit. */
-    private ByteWriter readRows(long bound) throws StorageException {
-        ByteWriter output = rows.output().clear();
+    /** Joins the fragments of the current partition's rows, and stops once its selected atoms exceed the limit. */
+    static byte[] readRows(PartitionScanner scanner, Predicate<AtomCursor> isSelected) throws StorageException {
+        var rows = new RowListWriter();
+        var atom = new AtomCursor();
+        ByteWriter output = rows.output();
         boolean hasRow = scanner.nextRow();
         while (hasRow && output.length() <= MAX_PARTITION_BYTES) {
             byte[] rowKey = scanner.getRow().copyKey();
             rows.beginRow(rowKey);
             do {
-                copyAtoms(scanner.getRow(), bound);
+                for (atom.reset(scanner.getRow()); atom.next(); ) {
+                    if (isSelected.test(atom)) {
+                        rows.copyAtom(atom);
+                    }
+                }
                 hasRow = scanner.nextRow();
             } while (hasRow && scanner.getRow().compareKey(rowKey) == 0 && output.length() <= MAX_PARTITION_BYTES);
             rows.endRow();
         }
-        return output;
-    }
-
-    private void copyAtoms(RowCursor row, long bound) {
-        for (atom.reset(row); atom.next(); ) {
-            if (atom.hlcTime() > bound) {
-                BulkWriter.writeAtom(atom, atom.columnId(), rows);
-            }
-        }
+        return output.toByteArray();
     }
 
     private static long findMinimum(List<long[]> bounds) {

@@ -1,11 +1,15 @@
 package dev.tutti.simulator.scenario.membership;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.change.SchemaChange;
+import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.Shards;
 import dev.tutti.core.data.Tokens;
+import dev.tutti.core.runtime.MessageType;
 import dev.tutti.replication.DiskOverride;
 import dev.tutti.replication.handover.HandoverException;
 import dev.tutti.replication.handover.HandoverException.Result;
@@ -17,9 +21,15 @@ import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.model.Atom;
 import dev.tutti.simulator.model.Operation.Outcome;
 import dev.tutti.simulator.scenario.Scenario;
+import dev.tutti.simulator.statement.CqlClient;
+import dev.tutti.simulator.statement.FrontEnds;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,14 +130,14 @@ class HandoverTest {
         assertThat(awaitExit()).hasMessage(first.getMessage());
     }
 
-    /** The partition's recent write stays behind too, since the older one may have superseded a part of it. */
     @Test
-    void restoresNoRowWhoseDeleteIsPurged() {
-        formCluster(Layouts.createFixedLayout(4, 3, (int) Scenario.GRACE.toSeconds()));
+    void handsOverRecentWriteButRestoresNoRowWhoseDeleteIsPurged() {
+        formCluster(Layouts.createFixedLayout(4, 3, 30));
         cutOffNode();
         writeThroughNode(scenario.createValue(0, 1));
         excludeNode(false);
         scenario.writeToAll(key, scenario.createDelete(0));
+        scenario.simulation.runFor(Duration.ofSeconds(30));
         scenario.purge();
         writeThroughNode(scenario.createValue(1, 2));
 
@@ -137,7 +147,81 @@ class HandoverTest {
         assertThat(exit).hasMessageContainingAll("could NOT hand over 1 partitions of music.likes", "grace period");
         assertThat(exit.mayRetain(key.token())).isTrue();
         assertThat(exit.mayRetain(scenario.createKey(1).token())).isFalse();
-        assertThat(scenario.readAtAll(key)).isEmpty();
+        assertThat(scenario.readAtAll(key)).containsExactly(2);
+    }
+
+    /** The second write has a timestamp on each side of the grace period, and has superseded a cell of the third. */
+    @Test
+    void handsOverNoPartOfWriteThatIsEntangledWithBackdatedOne() {
+        formCluster(Layouts.createFixedLayout(4, 3, 30));
+        cutOffNode();
+        excludeNode(false);
+        Atom oldValue = scenario.createValue(0, 1);
+        scenario.simulation.runFor(Duration.ofSeconds(20));
+        Atom[] supersededWrite = {scenario.createValue(1, 2), scenario.createValue(2, 3)};
+        writeThroughNode(supersededWrite);
+        writeThroughNode(oldValue, scenario.createValue(1, 4));
+        writeThroughNode(scenario.createValue(3, 5));
+        scenario.simulation.runFor(Duration.ofSeconds(11));
+
+        assertThat(healAndAwaitExit().getResult()).isEqualTo(Result.PARTIAL);
+        assertThat(scenario.readAtAll(key)).containsExactly(5);
+    }
+
+    @Test
+    void handsOverPartitionThatExceedsLargestWrite() {
+        formCluster(Layouts.createFixedLayout(3, 3, LONG_GRACE_SECONDS));
+        var frontEnds = new FrontEnds(scenario.cluster);
+        CqlClient client = frontEnds.connect(node, 0, FrontEnds.ADMINISTRATOR);
+        scenario.executeStatement(client, "CREATE TABLE music.large (k int, c int, v text, PRIMARY KEY (k, c))");
+        cutOffNode();
+        int rowCount = 34;
+        String value = "x".repeat(1 << 20);
+        for (int row = 0; row < rowCount; row++) {
+            String text = "INSERT INTO music.large (k, c, v) VALUES (1, %d, '%s')".formatted(7 * row % rowCount, value);
+            scenario.cluster.waitUntilNone(() -> Optional.of(scenario.simulation
+                            .await(client.execute(ConsistencyLevel.ONE, text, scenario.getTimestamp()))
+                            .message())
+                    .filter(message -> !message.isEmpty()));
+        }
+        excludeNode(true);
+
+        assertThat(healAndAwaitExit().getResult()).isEqualTo(Result.COMPLETE);
+        CqlClient memberClient = frontEnds.connect(listReplicas().getFirst(), 0, FrontEnds.ADMINISTRATOR);
+        assertThat(scenario.executeStatement(memberClient, "SELECT c FROM music.large WHERE k = 1"))
+                .hasSize(rowCount);
+    }
+
+    @Test
+    void handsOverOtherShardsWhilePartitionKeepsFailing() {
+        formCluster(Layouts.createFixedLayout(4, 3, LONG_GRACE_SECONDS));
+        node.changeShardCount(2);
+        scenario.restart(node);
+        cutOffNode();
+        List<PartitionKey> keys = IntStream.range(0, 40)
+                .mapToObj(scenario::createKey)
+                .filter(candidate -> scenario.write(node, ConsistencyLevel.ONE, candidate, scenario.createValue(0, 1))
+                        == Outcome.ACKNOWLEDGED)
+                .sorted()
+                .toList();
+        excludeNode(false);
+        int rangeCount = scenario.cluster.getLatestMetadata().getRangeCount();
+        BitSet firstRanges = Shards.selectRanges(0, 2, rangeCount);
+        Map<Boolean, List<PartitionKey>> keysByIsFirstShard = keys.stream()
+                .collect(Collectors.partitioningBy(
+                        candidate -> firstRanges.get(Tokens.getRange(candidate.token(), rangeCount))));
+        var failingKey = new ByteWriter();
+        keysByIsFirstShard.get(true).getFirst().writeTo(failingKey);
+        String failingText = new String(failingKey.toByteArray(), ISO_8859_1);
+        scenario.simulation
+                .getNetwork()
+                .setDropFilter(message -> message.type() == MessageType.WRITE_REQUEST
+                        && new String(message.payload(), ISO_8859_1).contains(failingText));
+
+        assertThat(healAndAwaitExit().getResult()).isEqualTo(Result.INTERRUPTED);
+        assertThat(keysByIsFirstShard.get(false))
+                .isNotEmpty()
+                .allSatisfy(other -> assertThat(scenario.readAtAll(other)).containsExactly(1));
     }
 
     /** Each retry of a write that has just become too old would let later writes become too old as well. */

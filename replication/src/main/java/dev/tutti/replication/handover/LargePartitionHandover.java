@@ -1,0 +1,122 @@
+package dev.tutti.replication.handover;
+
+import dev.tutti.core.data.AtomCursor;
+import dev.tutti.core.data.Tokens;
+import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.core.runtime.Futures;
+import dev.tutti.core.runtime.WorkClass;
+import dev.tutti.replication.handover.HandoverProtocol.Outcome;
+import dev.tutti.replication.handover.UnrepairedScan.LargePartition;
+import dev.tutti.storage.PartitionScanner;
+import dev.tutti.storage.ScanRequest;
+import dev.tutti.storage.StorageEngine;
+import dev.tutti.storage.StorageException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Hands over a partition that exceeds one write, in slices of whole writes. The slices go in descending order of their
+ * timestamps, so whatever supersedes an atom of a write arrives no later than that write. Each slice takes two scans of
+ * the partition. Confined to the control loop.
+ */
+final class LargePartitionHandover {
+    private static final int SLICE_BYTES = UnrepairedScan.MAX_PARTITION_BYTES / 2;
+
+    /** Bounds the memory for choosing a slice. */
+    private static final int MAX_TRACKED_WRITE_COUNT = 1 << 18;
+
+    /** More than the encoding of an atom's column, times and lengths. */
+    private static final int ATOM_OVERHEAD_BYTES = 32;
+
+    private interface PartitionTask<T> {
+        T readPartition(PartitionScanner scanner) throws StorageException;
+    }
+
+    private final EventLoop controlLoop;
+    private final EventLoop shardLoop;
+    private final StorageEngine storage;
+    private final HandoverClient client;
+    private final LargePartition partition;
+    private final ScanRequest request;
+
+    /** The atoms above this have been handed over. */
+    private long maxTimestamp = Long.MAX_VALUE;
+
+    private Outcome outcome = Outcome.WRITTEN;
+
+    LargePartitionHandover(
+            EventLoop controlLoop,
+            EventLoop shardLoop,
+            StorageEngine storage,
+            HandoverClient client,
+            LargePartition partition,
+            int rangeCount) {
+        this.controlLoop = controlLoop;
+        this.shardLoop = shardLoop;
+        this.storage = storage;
+        this.client = client;
+        this.partition = partition;
+        var ranges = new BitSet();
+        ranges.set(Tokens.getRange(partition.key().token(), rangeCount));
+        request = new ScanRequest(List.of(partition.key().tableId()), ranges, partition.hlcTimeBound(), null);
+    }
+
+    /** Returns the outcome of the first slice that is not written, or WRITTEN. */
+    CompletableFuture<Outcome> run() {
+        return Futures.repeatWhile(
+                        controlLoop, () -> scanPartition(this::chooseCut).thenCompose(this::sendSlice))
+                .thenApply(_ -> outcome);
+    }
+
+    private long chooseCut(PartitionScanner scanner) throws StorageException {
+        var intervals = new WriteIntervals(MAX_TRACKED_WRITE_COUNT);
+        var atom = new AtomCursor();
+        while (scanner.nextRow()) {
+            long keyBytes = scanner.getRow().keyLength();
+            for (atom.reset(scanner.getRow()); atom.next(); ) {
+                if (atom.timestamp() <= maxTimestamp) {
+                    long byteCount = ATOM_OVERHEAD_BYTES + keyBytes + atom.valueLength();
+                    intervals.addAtom(
+                            atom.hlcTime(), atom.timestamp(), byteCount + (atom.hasPath() ? atom.pathLength() : 0));
+                }
+            }
+        }
+        return intervals.findCut(WriteIntervals.NO_CUT, SLICE_BYTES);
+    }
+
+    /** Returns whether another slice follows. */
+    private CompletableFuture<Boolean> sendSlice(long cut) {
+        return scanPartition(scanner -> UnrepairedScan.readRows(
+                        scanner, atom -> atom.timestamp() > cut && atom.timestamp() <= maxTimestamp))
+                .thenCompose(rows -> {
+                    if (rows.length == 0 || rows.length > UnrepairedScan.MAX_PARTITION_BYTES) {
+                        outcome = Outcome.TOO_LARGE;
+                        return CompletableFuture.completedFuture(false);
+                    }
+                    maxTimestamp = cut;
+                    var slice = new UnrepairedRows(partition.key(), rows, partition.isDivisible());
+                    return client.sendPartitions(List.of(slice), (_, sliceOutcome) -> outcome = sliceOutcome)
+                            .thenApply(_ -> outcome == Outcome.WRITTEN && cut != WriteIntervals.NO_CUT);
+                });
+    }
+
+    private <T> CompletableFuture<T> scanPartition(PartitionTask<T> task) {
+        return CompletableFuture.supplyAsync(() -> storage.openScanner(request), shardLoop)
+                .thenComposeAsync(
+                        scanner -> controlLoop
+                                .submitBlocking(WorkClass.READ, () -> task.readPartition(seekPartition(scanner)))
+                                .whenComplete((_, _) -> scanner.close()),
+                        controlLoop);
+    }
+
+    private PartitionScanner seekPartition(PartitionScanner scanner) throws StorageException {
+        while (scanner.nextPartition()) {
+            if (scanner.getPartitionKey().equals(partition.key())) {
+                return scanner;
+            }
+        }
+        throw new IllegalStateException(
+                "the partition with token=" + partition.key().token() + " can no longer be read");
+    }
+}
