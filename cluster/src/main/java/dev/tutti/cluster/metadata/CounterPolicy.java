@@ -15,6 +15,9 @@ public record CounterPolicy(long writeWindowMicros) {
     /** A fold is one window old when the watermark is current, and must not be refused as backdated while it lags. */
     private static final int WINDOWS_PER_GRACE_PERIOD = 4;
 
+    /** The default of cql.max_timestamp_lag, with room for the clock offset and a request's timeout. */
+    private static final long MAX_BACKDATING_MICROS = TimeUnit.SECONDS.toMicros(20);
+
     /** The square of cluster.min_grace is 15 minutes by default, and a few seconds in a cluster that tests purging. */
     public static CounterPolicy of(ClusterIdentity identity) {
         long seconds = (long) identity.minGraceSeconds() * identity.minGraceSeconds();
@@ -25,6 +28,11 @@ public record CounterPolicy(long writeWindowMicros) {
     /** Returns how long a writer adds to a cell. The rest of the window is left for its last write. */
     public long getCellLifetimeMicros() {
         return writeWindowMicros / 2;
+    }
+
+    /** Returns how far in the past a writer opens a cell, so that a delete from a slow client covers it. */
+    public long getBackdatingMicros() {
+        return Math.min(MAX_BACKDATING_MICROS, writeWindowMicros / 4);
     }
 
     /** Returns the least grace period of a counter table. */

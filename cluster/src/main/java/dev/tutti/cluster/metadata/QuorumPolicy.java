@@ -83,6 +83,16 @@ public final class QuorumPolicy {
         return getLimitingGroup(mask).isSatisfied(mask);
     }
 
+    /** Returns whether some group requires more replicas here than in other, a policy for requests to the same replicas. */
+    public boolean requiresMoreThan(QuorumPolicy other) {
+        for (int index = 0; index < groups.length; index++) {
+            if (groups[index].requiredCount > other.groups[index].requiredCount) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns whether mask shares a replica with every quorum, and so has each write that a quorum acknowledged. */
     public boolean intersectsEveryQuorum(int mask) {
         return !isQuorum(~mask);

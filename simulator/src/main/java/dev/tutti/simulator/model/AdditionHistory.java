@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
@@ -24,6 +26,13 @@ public final class AdditionHistory {
             return outcome == Operation.Outcome.ACKNOWLEDGED && isMajority(span);
         }
 
+        /** Returns this as a late attempt, which may have an effect but promises none. */
+        public Write withUnknownOutcome() {
+            return outcome == Operation.Outcome.ACKNOWLEDGED
+                    ? new Write(id, span, Operation.Outcome.UNKNOWN, isReplicaLost)
+                    : this;
+        }
+
         boolean covers(int addedId) {
             return id == ALL_IDS || id == addedId;
         }
@@ -36,9 +45,10 @@ public final class AdditionHistory {
 
     /**
      * @param ids with each as often as it was counted
+     * @param pairedIds those that the second counter of the row shows
      * @param followsConvergence whether the replicas had converged since the last earlier write
      */
-    public record Read(Operation.Span span, List<Integer> ids, boolean followsConvergence) {}
+    public record Read(Operation.Span span, List<Integer> ids, List<Integer> pairedIds, boolean followsConvergence) {}
 
     public static final int ALL_IDS = -1;
 
@@ -47,6 +57,7 @@ public final class AdditionHistory {
     private final String name;
     private final Map<Integer, List<Write>> additionsById = new TreeMap<>();
     private final List<Write> deletes = new ArrayList<>();
+    private final Set<Integer> pairedIds = new TreeSet<>();
     private final List<Read> reads = new ArrayList<>();
 
     public AdditionHistory(String name) {
@@ -58,6 +69,11 @@ public final class AdditionHistory {
         if (addition.outcome() != Operation.Outcome.REFUSED) {
             additionsById.computeIfAbsent(addition.id(), _ -> new ArrayList<>()).add(addition);
         }
+    }
+
+    /** Records that the statement of an addition also adds its id to the second counter of the row. */
+    public void recordPairedAddition(int id) {
+        pairedIds.add(id);
     }
 
     public void recordDelete(Write delete) {
@@ -86,10 +102,26 @@ public final class AdditionHistory {
                         id,
                         read);
             }
+            if (trustsQuorums) {
+                pairedIds.forEach(id -> checkAtomicity(read, id));
+            }
             if (trustsQuorums && isMajority(read.span())) {
                 additionsById.keySet().forEach(id -> checkQuorumRead(read, id));
             }
         }
+    }
+
+    /** A delete that overlaps a statement may remove each of its increments or not. */
+    private void checkAtomicity(Read read, int id) {
+        require(
+                Collections.frequency(read.ids(), id) == Collections.frequency(read.pairedIds(), id)
+                        || deletes.stream()
+                                .anyMatch(delete ->
+                                        delete.span().startIndex() < read.span().endIndex()
+                                                && !precedesAddition(delete, id)),
+                "a statement is partly visible",
+                id,
+                read);
     }
 
     private void checkQuorumRead(Read read, int id) {

@@ -24,6 +24,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Increments, deletes and reads counters, and appends to lists, removes from them and reads them, for {@link
  * AdditionHistory}. The increment with id i adds 4^i, so a counter's digits in base 4 say how often each was counted. A
+ * counter's increment may also change a second counter of its row, and a delete may be delivered again late. A
  * row takes a few additions and is then replaced. Some rows live for milliseconds, and others until their cells are folded.
  */
 public final class AdditionWorkload {
@@ -40,6 +41,9 @@ public final class AdditionWorkload {
     private static final int MAX_BURST_SIZE = 4;
     private static final long MAX_BURST_NANOS = 10_000_000;
     private static final long MEAN_BURST_INTERVAL_NANOS = 60_000_000;
+
+    private static final long MAX_ATTEMPT_DELAY_NANOS = 2_000_000_000;
+    private static final long MAX_CLIENT_CLOCK_LAG_MICROS = 1_500_000;
 
     private final SimulatedCluster cluster;
     private final RandomGenerator random;
@@ -90,7 +94,7 @@ public final class AdditionWorkload {
 
     /** Creates the tables, and runs until folds are due. Call it before faults begin. */
     public void start() {
-        for (String table : List.of(COUNTERS + " (v counter", LISTS + " (v list<int>")) {
+        for (String table : List.of(COUNTERS + " (v counter, w counter", LISTS + " (v list<int>")) {
             String text = "CREATE TABLE IF NOT EXISTS %s, k int, c int, PRIMARY KEY (k, c)) WITH gc_grace_seconds = %d"
                     .formatted(table, cluster.getLayout().graceSeconds());
             retryUntilSuccessful(
@@ -173,8 +177,8 @@ public final class AdditionWorkload {
         }
         Row row = activeRows.get(slot);
         ConsistencyLevel consistency = switch (random.nextInt(10)) {
-            case 0 -> ConsistencyLevel.ONE;
-            case 1 -> ConsistencyLevel.ALL;
+            case 0, 1 -> ConsistencyLevel.ONE;
+            case 2 -> ConsistencyLevel.ALL;
             default -> ConsistencyLevel.QUORUM;
         };
         double draw = random.nextDouble();
@@ -193,6 +197,10 @@ public final class AdditionWorkload {
         String value = row.isCounter
                 ? "v + " + (1 << (DIGIT_BITS * id))
                 : random.nextBoolean() ? "v + [" + id + "]" : "[" + id + "] + v";
+        if (row.isCounter && random.nextBoolean()) {
+            value += ", w = w + " + (1 << (DIGIT_BITS * id));
+            row.history.recordPairedAddition(id);
+        }
         String text = "UPDATE " + row.getTable() + " SET v = " + value + row.formatWhere();
         long timestamp = drawTimestamp();
         CompletableFuture<CqlResponse> response =
@@ -211,18 +219,42 @@ public final class AdditionWorkload {
         }
         int kind = random.nextInt(10);
         if (kind > 1) {
-            String text = (kind % 2 == 0 ? "DELETE FROM " : "DELETE v FROM ") + COUNTERS + row.formatWhere();
-            return sendWrite(AdditionHistory.ALL_IDS, consistency, text, drawTimestamp(), row.history::recordDelete);
+            String text = (kind % 2 == 0 ? "DELETE FROM " : "DELETE v, w FROM ") + COUNTERS + row.formatWhere();
+            return sendCounterDelete(consistency, text, row.history::recordDelete);
         }
         int firstIndex = kind == 0 ? 0 : row.index;
         String text =
                 "DELETE FROM " + COUNTERS + " WHERE k = " + row.key + (kind == 0 ? "" : " AND c >= " + firstIndex);
-        return sendWrite(
-                AdditionHistory.ALL_IDS,
-                consistency,
-                text,
-                drawTimestamp(),
-                write -> rangeDeletes.add(new RangeDelete(row.key, firstIndex, write)));
+        return sendCounterDelete(
+                consistency, text, write -> rangeDeletes.add(new RangeDelete(row.key, firstIndex, write)));
+    }
+
+    /**
+     * A driver may have sent another attempt, with the same timestamp or an earlier one. Once the delete is acknowledged,
+     * that attempt is not recorded, and so must remove no later increment.
+     */
+    private CompletableFuture<CqlResponse> sendCounterDelete(
+            ConsistencyLevel consistency, String text, Consumer<AdditionHistory.Write> recorder) {
+        long timestamp = drawTimestamp() - (random.nextInt(4) == 0 ? random.nextLong(MAX_CLIENT_CLOCK_LAG_MICROS) : 0);
+        CompletableFuture<CqlResponse> response =
+                sendWrite(AdditionHistory.ALL_IDS, consistency, text, timestamp, recorder);
+        if (random.nextBoolean()) {
+            long otherTimestamp = timestamp - (random.nextBoolean() ? 0 : random.nextLong(MAX_CLIENT_CLOCK_LAG_MICROS));
+            Consumer<AdditionHistory.Write> otherRecorder = write -> {
+                var _ = response.thenAccept(first -> {
+                    if (!first.isSuccess()) {
+                        recorder.accept(write.withUnknownOutcome());
+                    }
+                });
+            };
+            pendingCount++;
+            cluster.getSimulation()
+                    .schedule((long) (Math.pow(random.nextDouble(), 4) * MAX_ATTEMPT_DELAY_NANOS), () -> {
+                        pendingCount--;
+                        var _ = sendWrite(AdditionHistory.ALL_IDS, consistency, text, otherTimestamp, otherRecorder);
+                    });
+        }
+        return response;
     }
 
     private CompletableFuture<CqlResponse> sendWrite(
@@ -252,19 +284,20 @@ public final class AdditionWorkload {
 
     private CompletableFuture<CqlResponse> sendRead(Row row, ConsistencyLevel consistency, boolean followsConvergence) {
         Supplier<Operation.Span> span = cluster.getHistory().beginSpan("a client", consistency);
-        return execute(consistency, "SELECT v FROM " + row.getTable() + row.formatWhere(), drawTimestamp())
-                .thenApply(response -> {
-                    if (response.isSuccess()) {
-                        List<Integer> ids = row.isCounter ? decodeCounter(response.values()) : response.values();
-                        row.history.recordRead(new AdditionHistory.Read(span.get(), ids, followsConvergence));
-                    }
-                    return response;
-                });
+        String text = (row.isCounter ? "SELECT v, w FROM " : "SELECT v FROM ") + row.getTable() + row.formatWhere();
+        return execute(consistency, text, drawTimestamp()).thenApply(response -> {
+            if (response.isSuccess()) {
+                List<Integer> ids = row.isCounter ? decodeCounter(response.values(), 0) : response.values();
+                List<Integer> pairedIds = row.isCounter ? decodeCounter(response.values(), 1) : List.of();
+                row.history.recordRead(new AdditionHistory.Read(span.get(), ids, pairedIds, followsConvergence));
+            }
+            return response;
+        });
     }
 
-    private static List<Integer> decodeCounter(List<Integer> values) {
+    private static List<Integer> decodeCounter(List<Integer> values, int index) {
         var ids = new ArrayList<Integer>();
-        for (int id = 0, rest = values.isEmpty() ? 0 : values.getFirst(); rest != 0; id++, rest >>>= DIGIT_BITS) {
+        for (int id = 0, rest = index < values.size() ? values.get(index) : 0; rest != 0; id++, rest >>>= DIGIT_BITS) {
             ids.addAll(Collections.nCopies(rest & ((1 << DIGIT_BITS) - 1), id));
         }
         return ids;

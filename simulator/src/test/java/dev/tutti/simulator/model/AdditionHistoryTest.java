@@ -63,7 +63,7 @@ class AdditionHistoryTest {
     }
 
     private void read(Integer... ids) {
-        history.recordRead(new AdditionHistory.Read(createSpan(), List.of(ids), false));
+        history.recordRead(new AdditionHistory.Read(createSpan(), List.of(ids), List.of(), false));
     }
 
     private Operation.Span createSpan() {

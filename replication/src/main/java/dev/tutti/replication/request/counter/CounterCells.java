@@ -28,7 +28,7 @@ public final class CounterCells {
         return Bytes.getLong(cell.array(), cell.valueOffset() + Long.BYTES);
     }
 
-    /** Returns the time of the cell's last increment, in microseconds. */
+    /** Returns the latest request timestamp of the cell's increments, in microseconds. */
     public static long getUpdateMicros(AtomCursor cell) {
         return Bytes.getLong(cell.array(), cell.valueOffset());
     }

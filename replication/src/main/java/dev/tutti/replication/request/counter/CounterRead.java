@@ -18,19 +18,25 @@ abstract class CounterRead implements RequestCallback<ReadResult> {
 
     private ReadCommand command;
 
-    CounterRead(ReadCommand command) {
-        this.command = command;
+    /** @param reservedBytes a larger page fails with {@link dev.tutti.replication.request.RequestFailure.ExceedsReservation} */
+    CounterRead(ReadCommand command, int reservedBytes) {
+        this.command = command.withReservedBytes(reservedBytes);
     }
 
-    /** Returns the command for the header and the regular rows of updateRows. */
+    /** Returns the command for the header, the regular rows and the range tombstones of updateRows. */
     static ReadCommand selectRows(PartitionKey key, byte[] updateRows) {
         var slices = new ArrayList<RowSlice>(1);
+        boolean hasRangeTombstone = false;
         for (RowCursor row = new RowCursor().reset(updateRows); row.next(); ) {
             if (row.isRegular()) {
                 slices.add(RowSlice.ofRow(row.copyKey()));
+            } else if (row.keyKind() == RowKeys.RANGE_TOMBSTONE) {
+                // A result has only the range tombstones that overlap a slice.
+                slices.add(RowSlice.ofRow(RowKeys.decodeRangeTombstone(row).start()));
+                hasRangeTombstone = true;
             }
         }
-        return createCommand(key, slices);
+        return createCommand(key, hasRangeTombstone ? RowSlice.mergeOverlapping(slices) : slices);
     }
 
     /** Returns the command for the rows that the partition and range tombstones of updateRows cover, or null without any. */

@@ -1,5 +1,7 @@
 package dev.tutti.replication.request.counter;
 
+import static dev.tutti.core.data.ReadResultBuilder.MAX_ANSWER_BYTES;
+import static dev.tutti.core.data.ReadResultBuilder.MAX_RESULT_BYTES;
 import static java.util.Objects.requireNonNull;
 
 import dev.tutti.cluster.metadata.TableMetadata;
@@ -12,6 +14,8 @@ import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.Tokens;
+import dev.tutti.core.memory.MemoryPool;
+import dev.tutti.core.memory.Reservation;
 import dev.tutti.replication.ShardContext;
 import dev.tutti.replication.replica.ReplicaResponder;
 import dev.tutti.replication.replica.ReplicaStatus;
@@ -23,10 +27,12 @@ import dev.tutti.replication.request.counter.CounterWriter.PendingUpdate;
 import dev.tutti.replication.request.counter.CounterWriter.TableState;
 import dev.tutti.replication.request.forward.ForwardingServer;
 import dev.tutti.replication.request.routing.Route;
+import dev.tutti.replication.request.write.DeliveryTracker;
 import dev.tutti.storage.ReadCallback;
 import dev.tutti.storage.StorageException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +52,17 @@ final class CounterRound implements RequestCallback<WriteAcknowledgement>, Repli
     private static final RequestFailure UNREADY =
             new RequestFailure.NotCoordinating(ReplicaStatus.NOT_READY.getDescription());
 
+    /** The result that a round expects at least, and for each byte of its updates. */
+    private static final int MIN_RESULT_BYTES = 512;
+
+    private static final int RESULT_BYTES_PER_UPDATE_BYTE = 8;
+
+    /** A round holds the results of two replicas, and their merge. */
+    private static final int HELD_RESULT_COUNT = 3;
+
+    /** Only a cluster that ignores its clients' clocks accepts an older default timestamp, which then orders nothing. */
+    private static final long MAX_REQUEST_AGE_MICROS = TimeUnit.HOURS.toMicros(1);
+
     private final CounterWriter writer;
     private final ShardContext shard;
     private final PartitionKey key;
@@ -57,11 +74,17 @@ final class CounterRound implements RequestCallback<WriteAcknowledgement>, Repli
     /** Those that await their outcome. */
     private final List<PendingUpdate> updates;
 
+    private final Reservation reservation;
+
     private byte[] updateRows = Bytes.EMPTY;
     private byte[] storedRows = Bytes.EMPTY;
     private ConsistencyLevel consistency;
     private ConsistencyLevel readConsistency;
-    private long maxCoveredTimestamp = Long.MIN_VALUE;
+    private boolean hasQuorumRead = true;
+    private int reservedResultBytes;
+    private int maxResultBytes;
+    private @Nullable CounterDeletion deletion;
+    private UnconfirmedWrites.@Nullable Delivery delivery;
     private long writerId;
     private long foldTimestamp;
     private boolean isEnded;
@@ -77,6 +100,7 @@ final class CounterRound implements RequestCallback<WriteAcknowledgement>, Repli
         consistency = updates.getFirst().update().consistency();
         hasDeletion = updates.getFirst().hasDeletion();
         readConsistency = consistency;
+        reservation = shard.loop().getMemory().createReservation(MemoryPool.RESULT);
     }
 
     void start() {
@@ -86,15 +110,36 @@ final class CounterRound implements RequestCallback<WriteAcknowledgement>, Repli
         }
         // Below QUORUM, an increment could miss a delete that has just returned, and be lost under it. A delete
         // that a quorum lacks would later remove the increments that follow it.
-        if (countRequiredReplicas(route, consistency) < countRequiredReplicas(route, ConsistencyLevel.QUORUM)) {
-            readConsistency = ConsistencyLevel.QUORUM;
-            consistency = hasDeletion ? ConsistencyLevel.QUORUM : consistency;
-        }
-        readReplicas();
+        readConsistency = raiseToQuorum(route, consistency);
+        consistency = hasDeletion ? readConsistency : consistency;
+        int resultBytes = Math.max(
+                MIN_RESULT_BYTES + RESULT_BYTES_PER_UPDATE_BYTE * Math.min(updateBytes, MAX_RESULT_BYTES),
+                writer.getRecentResultBytes(key));
+        reserveAndRead(resultBytes);
     }
 
-    private static int countRequiredReplicas(Route route, ConsistencyLevel level) {
-        return route.getPolicy(level).getLimitingGroup(0).requiredCount();
+    /** Returns a level that includes a quorum on every route, since a move can begin or end during the round. */
+    private static ConsistencyLevel raiseToQuorum(Route route, ConsistencyLevel level) {
+        return level == ConsistencyLevel.ALL
+                        || route.getPolicy(level).requiresMoreThan(route.getPolicy(ConsistencyLevel.QUORUM))
+                ? ConsistencyLevel.ALL
+                : ConsistencyLevel.QUORUM;
+    }
+
+    /** Starts the reads over, once there is memory for results of somewhat more than resultBytes. */
+    private void reserveAndRead(int resultBytes) {
+        storedRows = Bytes.EMPTY;
+        reservedResultBytes = Math.min(resultBytes + resultBytes / 2, MAX_ANSWER_BYTES);
+        long byteCount = (long) HELD_RESULT_COUNT * reservedResultBytes;
+        if (reservation.tryResize(byteCount)) {
+            readReplicas();
+            return;
+        }
+        shard.loop().requireSuccess(reservation.acquire(byteCount).thenRun(() -> {
+            if (prepareStep() != null) {
+                readReplicas();
+            }
+        }));
     }
 
     /** Refuses the updates that may no longer be applied. Returns the route, or null if that has ended the round. */
@@ -129,7 +174,18 @@ final class CounterRound implements RequestCallback<WriteAcknowledgement>, Repli
         return shard.cluster().getTimeService().getClusterClock();
     }
 
+    /** Returns the latest timestamp of the requests. */
+    private long findRequestTimestamp() {
+        long timestamp = Long.MIN_VALUE;
+        for (int index = 0; index < updates.size(); index++) {
+            timestamp = Math.max(timestamp, updates.get(index).summary().timestamp());
+        }
+        long wallMicros = shard.getWallMicros();
+        return timestamp < wallMicros - MAX_REQUEST_AGE_MICROS ? wallMicros : timestamp;
+    }
+
     private void readReplicas() {
+        deletion = hasDeletion ? new CounterDeletion(updateRows, findRequestTimestamp()) : null;
         ReadCommand coveredRows = hasDeletion ? CounterRead.selectCoveredRows(key, updateRows) : null;
         (coveredRows == null ? new ReplicaRowsRead() : new CoveredRowsRead(coveredRows)).start();
     }
@@ -138,7 +194,7 @@ final class CounterRound implements RequestCallback<WriteAcknowledgement>, Repli
         private boolean isFirstPage = true;
 
         CoordinatedRead(ReadCommand command) {
-            super(command);
+            super(command, reservedResultBytes);
         }
 
         @Override
@@ -151,10 +207,13 @@ final class CounterRound implements RequestCallback<WriteAcknowledgement>, Repli
 
         @Override
         public final void onFailure(RequestFailure failure) {
-            if (readConsistency == consistency) {
+            if (failure instanceof RequestFailure.ExceedsReservation excess) {
+                reserveAndRead(excess.resultBytes());
+            } else if (readConsistency == consistency) {
                 refuseAfterRead(failure);
             } else if (prepareStep() != null) {
                 readConsistency = consistency;
+                hasQuorumRead = false;
                 readReplicas();
             }
         }
@@ -182,7 +241,7 @@ final class CounterRound implements RequestCallback<WriteAcknowledgement>, Repli
 
         @Override
         void addPage(byte[] rows) {
-            maxCoveredTimestamp = Math.max(maxCoveredTimestamp, CounterRowBuilder.findMaxTimestamp(rows));
+            requireNonNull(deletion).addCells(rows);
         }
 
         @Override
@@ -214,7 +273,7 @@ final class CounterRound implements RequestCallback<WriteAcknowledgement>, Repli
 
     private final class LocalRowsRead extends CounterRead implements ReadCallback {
         LocalRowsRead() {
-            super(CounterRead.selectRows(key, updateRows));
+            super(CounterRead.selectRows(key, updateRows), reservedResultBytes);
         }
 
         @Override
@@ -226,6 +285,8 @@ final class CounterRound implements RequestCallback<WriteAcknowledgement>, Repli
         public void onResult(ReadResult result) {
             if (result.oversizeBytes() == 0) {
                 onSuccess(result);
+            } else if (result.oversizeBytes() <= MAX_ANSWER_BYTES) {
+                reserveAndRead(result.oversizeBytes());
             } else {
                 onFailure(new RequestFailure.NotCoordinating(ReplicaStatus.TOO_LARGE.getDescription()));
             }
@@ -254,8 +315,12 @@ final class CounterRound implements RequestCallback<WriteAcknowledgement>, Repli
     }
 
     private void addStoredRows(byte[] rows) {
+        maxResultBytes = Math.max(maxResultBytes, rows.length);
         if (!Arrays.equals(rows, storedRows)) {
             storedRows = writer.merger.get().mergeRowLists(storedRows, rows);
+            if (storedRows.length > reservedResultBytes) {
+                reservation.forceResize(storedRows.length + (long) HELD_RESULT_COUNT * reservedResultBytes);
+            }
         }
     }
 
@@ -300,21 +365,70 @@ final class CounterRound implements RequestCallback<WriteAcknowledgement>, Repli
             onFailure(time == null ? RequestFailure.NotCoordinating.UNTRUSTED_CLOCK : UNREADY);
             return;
         }
+        TableMetadata table = getTable();
         long clockMicros = getClock().getMicros();
-        long minTimestamp = getRefusedTimestamp(getTable(), clockMicros) + 1;
-        long nowMicros = Math.max(clockMicros, minTimestamp);
-        long deletionTimestamp = hasDeletion
-                ? Math.max(nowMicros, Math.max(maxCoveredTimestamp, CounterRowBuilder.findMaxTimestamp(storedRows)) + 1)
-                : Atoms.NO_DELETION;
-        long minOpenTimestamp = Math.max(clockMicros - writer.policy.getCellLifetimeMicros(), minTimestamp);
+        long windowMicros = writer.policy.writeWindowMicros();
+        long minTimestamp = getRefusedTimestamp(table, clockMicros) + 1;
+        // An atom that is sent again, or that has a request's timestamp, leaves the write this part of the window.
+        long minHlcDeadline = clockMicros + windowMicros / 4;
+        long deletionTimestamp = Atoms.NO_DELETION;
+        if (deletion != null) {
+            deletion.addCells(storedRows);
+            deletion.addTombstones(storedRows);
+            deletionTimestamp = deletion.chooseTimestamp(time.wallMicros());
+            RequestFailure refusal =
+                    deletion.checkTimestamp(deletionTimestamp, Math.max(minHlcDeadline - windowMicros, minTimestamp));
+            if (refusal != null) {
+                onFailure(refusal);
+                return;
+            }
+        }
+        long openTimestamp = clockMicros - writer.policy.getBackdatingMicros();
+        if (!hasQuorumRead || writer.getTableState(table).restoreState().isIncomplete()) {
+            // The stored rows may lack tombstones, whose timestamps are wall times. The cluster clock can lag those.
+            openTimestamp = Math.max(clockMicros, Math.max(time.wallMicros(), findRequestTimestamp()) + 1);
+        }
         byte[] rows = writer.builder.buildRows(
                 updateRows,
                 storedRows,
                 new CounterRowBuilder.Parameters(
-                        writerId, nowMicros, minOpenTimestamp, foldTimestamp, deletionTimestamp));
-        long maxHlcTime = writer.builder.getMinTimestamp() + writer.policy.writeWindowMicros();
+                        beginDelivery(route, minHlcDeadline),
+                        Math.max(openTimestamp, minTimestamp),
+                        Math.max(clockMicros - writer.policy.getCellLifetimeMicros(), minTimestamp),
+                        foldTimestamp,
+                        deletionTimestamp));
+        storedRows = Bytes.EMPTY;
+        reservation.release();
+        writer.recordResultBytes(key, maxResultBytes);
+        long maxHlcTime = Math.min(writer.builder.getMinTimestamp(), clockMicros) + windowMicros;
+        if (delivery != null) {
+            rows = delivery.addUnconfirmedRows(rows, maxHlcTime);
+            maxHlcTime = delivery.getMaxHlcTime();
+        }
         writer.writeCount++;
-        writer.writes.writeLocallyFirst(new Mutation(key, rows), time, consistency, maxHlcTime, this, this);
+        DeliveryTracker tracker = delivery == null ? DeliveryTracker.NONE : delivery;
+        writer.writes.writeLocallyFirst(new Mutation(key, rows), time, consistency, maxHlcTime, tracker, this, this);
+    }
+
+    /** Sets delivery, and returns the id under which the round writes. */
+    private long beginDelivery(Route route, long minHlcDeadline) {
+        boolean hasIncrement = false;
+        boolean hasMultiCellUpdate = false;
+        for (int index = 0; index < updates.size(); index++) {
+            hasIncrement |= updates.get(index).summary().incrementCount() > 0;
+            hasMultiCellUpdate |= updates.get(index).summary().isMultiCell();
+        }
+        delivery = hasIncrement
+                ? writer.unconfirmedWrites.createDelivery(key, range, route, writerId, hasMultiCellUpdate)
+                : null;
+        return delivery == null
+                ? writerId
+                : delivery.chooseWriterId(
+                        writer.context.peerHealth.findAliveMask(route),
+                        route.getPolicy(consistency)::isQuorum,
+                        getTable().modificationEpoch(),
+                        minHlcDeadline,
+                        shard.getMonotonicNanos());
     }
 
     /** Receives the local replica's response to the write, which it had admitted. */
@@ -322,6 +436,8 @@ final class CounterRound implements RequestCallback<WriteAcknowledgement>, Repli
     public void respond(ReplicaStatus status, long detail, ReadResult result) {
         if (status != ReplicaStatus.OK) {
             writer.replaceWriterIds();
+        } else if (delivery != null) {
+            delivery.recordLocalWrite();
         }
         end();
     }
@@ -335,6 +451,9 @@ final class CounterRound implements RequestCallback<WriteAcknowledgement>, Repli
 
     @Override
     public void onFailure(RequestFailure failure) {
+        if (delivery != null) {
+            delivery.recordFailure();
+        }
         updates.forEach(pending -> pending.callback().onFailure(failure));
         if (!failure.isOutcomeUnknown()) {
             end();
@@ -344,6 +463,7 @@ final class CounterRound implements RequestCallback<WriteAcknowledgement>, Repli
     private void end() {
         if (!isEnded) {
             isEnded = true;
+            reservation.release();
             writer.endRound(key, updateCount, updateBytes);
         }
     }

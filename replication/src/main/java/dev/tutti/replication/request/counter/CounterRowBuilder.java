@@ -18,19 +18,20 @@ public final class CounterRowBuilder {
 
     /**
      * @param writerId not {@link CounterCells#FOLD_WRITER_ID}. The stored rows have the last version of each of its cells.
-     * @param nowMicros positive; the least timestamp of a new cell
+     * @param openTimestamp the least timestamp of a new cell; at least minOpenTimestamp
      * @param minOpenTimestamp the writer adds no more to its cells below this timestamp
      * @param foldTimestamp the stored rows have the final state of the cells below it; or {@link #NO_FOLD}
      * @param deletionTimestamp that of the update's tombstones
      */
     public record Parameters(
-            long writerId, long nowMicros, long minOpenTimestamp, long foldTimestamp, long deletionTimestamp) {}
+            long writerId, long openTimestamp, long minOpenTimestamp, long foldTimestamp, long deletionTimestamp) {}
 
     private final RowCursor updateRow = new RowCursor();
     private final RowCursor storedRow = new RowCursor();
     private final AtomCursor updateAtom = new AtomCursor();
     private final AtomCursor storedAtom = new AtomCursor();
     private final PartitionTombstones tombstones = new PartitionTombstones();
+    private final PartitionTombstones updateTombstones = new PartitionTombstones();
     private final RowListWriter output = new RowListWriter();
     private final RowListWriter keyCells = new RowListWriter();
     private final RowMerger merger = new RowMerger();
@@ -39,16 +40,9 @@ public final class CounterRowBuilder {
     private long openedCellCount;
     private long foldedCellCount;
 
-    /** Returns a timestamp that no atom of rows exceeds, or {@link Long#MIN_VALUE} if there is none. */
-    public static long findMaxTimestamp(byte[] rows) {
-        long maxTimestamp = Long.MIN_VALUE;
-        var atom = new AtomCursor();
-        for (RowCursor row = new RowCursor().reset(rows); row.next(); ) {
-            for (atom.reset(row); atom.next(); ) {
-                maxTimestamp = Math.max(maxTimestamp, atom.timestamp());
-            }
-        }
-        return maxTimestamp;
+    /** Returns whether the current row is neither a partition tombstone nor a range tombstone. */
+    static boolean hasColumns(RowCursor row) {
+        return row.isRegular() || row.keyKind() == RowKeys.STATIC;
     }
 
     /** @param storedRows the partition's header and the rows of updateRows, with their tombstones */
@@ -56,6 +50,7 @@ public final class CounterRowBuilder {
         output.output().clear();
         keyCells.output().clear();
         tombstones.clear();
+        updateTombstones.clear();
         minTimestamp = Long.MAX_VALUE;
         boolean hasStoredRow = storedRow.reset(storedRows).next();
         for (updateRow.reset(updateRows); updateRow.next(); ) {
@@ -89,8 +84,10 @@ public final class CounterRowBuilder {
     }
 
     private void writeRow(Parameters parameters) {
-        boolean hasColumns = updateRow.isRegular() || updateRow.keyKind() == RowKeys.STATIC;
-        long rowDeletionTimestamp = hasColumns ? tombstones.visitRow(updateRow) : Atoms.NO_DELETION;
+        long rowDeletionTimestamp = hasColumns(updateRow) ? tombstones.visitRow(updateRow) : Atoms.NO_DELETION;
+        // The update's tombstones delete the increments beside them, which are therefore left out.
+        boolean deletesRow = updateTombstones.visitRow(updateRow) != Atoms.NO_DELETION;
+        int deletedColumnId = Atoms.ROW_TOMBSTONE_COLUMN;
         if (hasStoredAtom && storedAtom.columnId() == Atoms.ROW_TOMBSTONE_COLUMN) {
             rowDeletionTimestamp = Math.max(rowDeletionTimestamp, storedAtom.timestamp());
         }
@@ -101,16 +98,18 @@ public final class CounterRowBuilder {
             if (updateAtom.isTombstone()) {
                 output.writeTombstone(updateAtom.columnId(), null, parameters.deletionTimestamp());
                 minTimestamp = Math.min(minTimestamp, parameters.deletionTimestamp());
-            } else if (updateAtom.hasPath()) {
+                deletedColumnId = updateAtom.columnId();
+                deletesRow |= deletedColumnId == Atoms.ROW_TOMBSTONE_COLUMN;
+            } else if (!updateAtom.hasPath()) {
+                hasKeyCell = true;
+            } else if (!deletesRow && updateAtom.columnId() != deletedColumnId) {
                 long timestamp = writeIncrement(rowDeletionTimestamp, parameters);
                 minTimestamp = Math.min(minTimestamp, timestamp);
                 maxCellTimestamp = Math.max(maxCellTimestamp, timestamp);
-            } else {
-                hasKeyCell = true;
             }
         }
         output.endRow();
-        if (hasKeyCell) {
+        if (hasKeyCell && maxCellTimestamp != Long.MIN_VALUE) {
             writeKeyCells(maxCellTimestamp);
         }
     }
@@ -168,14 +167,14 @@ public final class CounterRowBuilder {
         }
         if (timestamp == Long.MIN_VALUE) {
             openedCellCount++;
-            timestamp = Math.max(parameters.nowMicros(), deletionTimestamp + 1);
+            timestamp = Math.max(parameters.openTimestamp(), deletionTimestamp + 1);
         }
         CounterCells.writeCell(
                 output,
                 columnId,
                 parameters.writerId(),
                 timestamp,
-                Math.max(parameters.nowMicros(), updateMicros + 1),
+                Math.max(updateAtom.timestamp(), updateMicros + 1),
                 sum + CounterUpdate.getDelta(updateAtom));
         return timestamp;
     }

@@ -16,7 +16,7 @@ import java.util.List;
 /**
  * What a request does to the counters of one partition; the body of a {@link ForwardedStatement.Kind#COUNTER_UPDATE}.
  *
- * @param rows a row list whose atoms share one timestamp, which the writer replaces. A cell with a path, which is empty,
+ * @param rows a row list whose atoms share the request's timestamp. Tombstones keep it, and a cell stores it as its update time. A cell with a path, which is empty,
  *     is an increment by its value of 8 bytes. A cell without one restates a clustering value. A tombstone also deletes
  *     the increments beside it.
  */
@@ -47,17 +47,36 @@ public record CounterUpdate(ConsistencyLevel consistency, byte[] rows) {
         return new CounterUpdate(LEVELS[body[0]], Arrays.copyOfRange(body, 1, body.length));
     }
 
-    /** Returns whether the update has a tombstone. */
-    public boolean hasDeletion() {
+    /** What the writer needs to know of an update's atoms. */
+    public record Summary(long timestamp, int incrementCount, int tombstoneCount) {
+        public boolean hasDeletion() {
+            return tombstoneCount > 0;
+        }
+
+        /** Returns whether a later version of one of its cells contains only a part of the update. */
+        boolean isMultiCell() {
+            return incrementCount > 0 && incrementCount + tombstoneCount > 1;
+        }
+    }
+
+    public Summary summarizeAtoms() {
+        long timestamp = Long.MIN_VALUE;
+        int incrementCount = 0;
+        int tombstoneCount = 0;
         var atom = new AtomCursor();
         for (RowCursor row = new RowCursor().reset(rows); row.next(); ) {
             for (atom.reset(row); atom.next(); ) {
-                if (atom.isTombstone()) {
-                    return true;
-                }
+                timestamp = Math.max(timestamp, atom.timestamp());
+                tombstoneCount += atom.isTombstone() ? 1 : 0;
+                incrementCount += !atom.isTombstone() && atom.hasPath() ? 1 : 0;
             }
         }
-        return false;
+        return new Summary(timestamp, incrementCount, tombstoneCount);
+    }
+
+    /** Returns whether the update has a tombstone. */
+    public boolean hasDeletion() {
+        return summarizeAtoms().hasDeletion();
     }
 
     /** Merges row lists as {@link RowMerger} does, but adds up the increments of a column. */
@@ -103,7 +122,7 @@ public record CounterUpdate(ConsistencyLevel consistency, byte[] rows) {
                     output.writeCell(
                             leftAtom.columnId(),
                             Bytes.EMPTY,
-                            leftAtom.timestamp(),
+                            Math.max(leftAtom.timestamp(), rightAtom.timestamp()),
                             Atoms.NO_EXPIRY,
                             sum,
                             0,

@@ -32,13 +32,20 @@ public final class CounterWriter implements ForwardedHandler {
     /** Bounds the rows that a round adds up and reads, unless one update has more. */
     private static final int MAX_ROUND_BYTES = 64 << 10;
 
+    /** A power of two. Partitions that share a slot only reserve too much, or read twice. */
+    private static final int RESULT_SIZE_SLOT_COUNT = 4096;
+
     /** An update that has had no effect yet. */
     record PendingUpdate(
             ForwardedStatement statement,
             CounterUpdate update,
-            boolean hasDeletion,
+            CounterUpdate.Summary summary,
             long deadlineMicros,
-            RequestCallback<byte[]> callback) {}
+            RequestCallback<byte[]> callback) {
+        boolean hasDeletion() {
+            return summary.hasDeletion();
+        }
+    }
 
     /**
      * @param epoch the table's modification epoch
@@ -52,6 +59,7 @@ public final class CounterWriter implements ForwardedHandler {
     final CounterPolicy policy;
     final Reusable<RowMerger> merger = new Reusable<>(RowMerger::new);
     final CounterRowBuilder builder = new CounterRowBuilder();
+    final UnconfirmedWrites unconfirmedWrites = new UnconfirmedWrites(merger);
     long writeCount;
 
     private final ShardContext shard;
@@ -60,6 +68,7 @@ public final class CounterWriter implements ForwardedHandler {
     private final Map<PartitionKey, List<PendingUpdate>> waitingUpdates = new HashMap<>();
 
     private final Map<Integer, TableState> tableStates = new HashMap<>();
+    private final int[] resultBytesBySlot = new int[RESULT_SIZE_SLOT_COUNT];
     private long writerSeed;
     private long updateCount;
     private int pendingCount;
@@ -97,7 +106,7 @@ public final class CounterWriter implements ForwardedHandler {
             waiting = new ArrayList<>(1);
             waitingUpdates.put(statement.key(), waiting);
         }
-        waiting.add(new PendingUpdate(statement, update, update.hasDeletion(), deadlineMicros, callback));
+        waiting.add(new PendingUpdate(statement, update, update.summarizeAtoms(), deadlineMicros, callback));
         if (isIdle) {
             startRound(statement.key(), waiting);
         }
@@ -142,11 +151,21 @@ public final class CounterWriter implements ForwardedHandler {
     /**
      * Returns the id under which this shard writes to a range. Its storage has the last version of every cell with that
      * id, because the id changes with each event that can lose one: a start, a failed write, a rebuild and a move.
+     * {@link UnconfirmedWrites} derives further ids from it.
      */
     long getWriterId(int tableId, Route route) {
         // A restore copies this shard's cells to another table, where their versions arrive in any order.
         long id = Bytes.combineHashes(writerSeed + tableId, shard.convergence().getIncarnation());
         return Bytes.combineHashes(id, route.fence.version()) | 1;
+    }
+
+    /** Returns the size of the largest result that the last round of the partition has read. */
+    int getRecentResultBytes(PartitionKey key) {
+        return resultBytesBySlot[key.hashCode() & (RESULT_SIZE_SLOT_COUNT - 1)];
+    }
+
+    void recordResultBytes(PartitionKey key, int resultBytes) {
+        resultBytesBySlot[key.hashCode() & (RESULT_SIZE_SLOT_COUNT - 1)] = resultBytes;
     }
 
     void replaceWriterIds() {
@@ -157,6 +176,7 @@ public final class CounterWriter implements ForwardedHandler {
         TableState state = tableStates.get(table.id());
         if (state == null || state.epoch() != table.modificationEpoch()) {
             tableStates.keySet().removeIf(shard.metadata().get()::isTableDropped);
+            unconfirmedWrites.removeTables(shard.metadata().get()::isTableDropped);
             state = new TableState(table.modificationEpoch(), shard.getMonotonicNanos(), table.getRestoreState());
             tableStates.put(table.id(), state);
         }

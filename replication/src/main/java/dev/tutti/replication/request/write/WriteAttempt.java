@@ -15,7 +15,7 @@ import dev.tutti.replication.request.routing.Route;
  * Sends a mutation with an HLC time to all live replicas. It outlives its request to leave hints for those that miss
  * it.
  */
-sealed class WriteAttempt extends Attempt permits ClockCheckedWriteAttempt, LocalFirstWriteRequest.FirstAttempt {
+sealed class WriteAttempt extends Attempt permits ClockCheckedWriteAttempt, LocalFirstWriteRequest.TrackedAttempt {
     private static final int LATE_HEDGE_DELAYS = 2;
 
     final WriteRequest write;
@@ -128,7 +128,11 @@ sealed class WriteAttempt extends Attempt permits ClockCheckedWriteAttempt, Loca
         for (int mask = missedMask; mask != 0; mask &= mask - 1) {
             CoordinatorPeer peer = route.getFirstPeer(mask);
             peer.recordMissedWrite(times.maxHlcTime());
-            write.writes.hints.add(peer.endpoint, mutation, cause);
+            addHint(peer, cause);
         }
+    }
+
+    void addHint(CoordinatorPeer peer, HintCause cause) {
+        write.writes.hints.add(peer.endpoint, mutation, cause);
     }
 }

@@ -77,6 +77,7 @@ public final class WriteCoordinator {
             RequestTime time,
             ConsistencyLevel consistency,
             long maxHlcTime,
+            DeliveryTracker tracker,
             ReplicaResponder localResponder,
             RequestCallback<WriteAcknowledgement> callback) {
         new LocalFirstWriteRequest(
@@ -85,6 +86,7 @@ public final class WriteCoordinator {
                         context.pauseGuard.toWallOriginMicros(time),
                         consistency,
                         maxHlcTime,
+                        tracker,
                         localResponder,
                         callback)
                 .start();

@@ -5,58 +5,28 @@ import static dev.tutti.replication.request.ConsistencyLevel.ONE;
 import static dev.tutti.replication.request.ConsistencyLevel.QUORUM;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tutti.cluster.metadata.CounterPolicy;
-import dev.tutti.core.runtime.MessageType;
+import dev.tutti.core.memory.MemoryAccount;
+import dev.tutti.core.memory.MemoryPool;
+import dev.tutti.core.memory.Reservation;
 import dev.tutti.cql.protocol.ErrorCode;
-import dev.tutti.replication.DataNode;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.counter.CounterStatistics;
 import dev.tutti.simulator.cluster.SimulatedNode;
-import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.simulator.statement.CqlResponse;
 import dev.tutti.simulator.statement.FrontEnds;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each rule that keeps a counter exact; see docs/internals/counters.md. */
-class CounterScenarioTest {
-    private static final String ROW = " WHERE k = 1 AND c = 1";
+class CounterScenarioTest extends CounterScenario {
     private static final long CLOCK_LEAD_MICROS = 150_000;
-
-    private final Scenario scenario = new Scenario(1, 3, 3);
-    private final FrontEnds frontEnds = new FrontEnds(scenario.cluster);
-    private final SimulatedNode first = scenario.getNode(0);
-    private final SimulatedNode second = scenario.getNode(1);
-    private final SimulatedNode third = scenario.getNode(2);
-
-    /** The nodes that get no reads and writes from others. Repair is paused while there is one. */
-    private List<SimulatedNode> bypassedNodes = List.of();
-
-    private int sentWriteCount;
-
-    @BeforeEach
-    void createTable() {
-        execute(first, ALL, "CREATE TABLE music.plays (k int, c int, n counter, PRIMARY KEY (k, c))");
-        scenario.converge();
-        scenario.simulation.getNetwork().setDropFilter(message -> {
-            sentWriteCount += message.type() == MessageType.WRITE_REQUEST ? 1 : 0;
-            return switch (message.type()) {
-                case WRITE_REQUEST, READ_REQUEST ->
-                    bypassedNodes.stream()
-                            .anyMatch(node ->
-                                    node.getAddress().equals(message.target().address()));
-                default -> !bypassedNodes.isEmpty() && message.getRpcMethod().matches("(round|hints).*");
-            };
-        });
-    }
 
     @Test
     void combinesIncrementsThatWaitForTheirPartition() {
@@ -202,6 +172,23 @@ class CounterScenarioTest {
     }
 
     @Test
+    void readsNothingUntilMemoryIsReserved() {
+        MemoryAccount memory = first.getProcess().getLoop(0).getMemory();
+        List<Reservation> reservations = Stream.generate(() -> memory.createReservation(MemoryPool.RESULT))
+                .takeWhile(reservation -> reservation.tryResize(1 << 10))
+                .toList();
+        int readCount = answeredReadCount;
+
+        CompletableFuture<CqlResponse> response = send(first, QUORUM, formatIncrement(1));
+        scenario.simulation.runFor(Duration.ofMillis(100));
+
+        assertThat(answeredReadCount).isEqualTo(readCount);
+        reservations.forEach(Reservation::release);
+        assertThat(scenario.simulation.await(response).message()).isEmpty();
+        assertThat(memory.getReservedBytes(MemoryPool.RESULT)).isZero();
+    }
+
+    @Test
     void appendsOnceWhenDriverRepeatsRequestOnAnotherNode() {
         execute(first, ALL, "CREATE TABLE music.queues (k int PRIMARY KEY, tracks list<int>)");
         long timestamp = scenario.getTimestamp();
@@ -214,46 +201,5 @@ class CounterScenarioTest {
 
         assertThat(execute(first, ALL, "SELECT tracks FROM music.queues WHERE k = 1"))
                 .containsExactly(1, 1);
-    }
-
-    private Duration getWriteWindow() {
-        return Duration.ofNanos(
-                1_000 * CounterPolicy.of(first.getMetadata().getIdentity()).writeWindowMicros());
-    }
-
-    private void passWriteWindow() {
-        scenario.simulation.runFor(getWriteWindow());
-        scenario.converge();
-    }
-
-    private long sumStatistics(ToLongFunction<CounterStatistics> value) {
-        return scenario.cluster.getNodes().stream()
-                .flatMap(node -> scenario.simulation.await(node.call(DataNode::getStatus)).stream())
-                .mapToLong(status -> value.applyAsLong(status.counters()))
-                .sum();
-    }
-
-    private List<Integer> readConverged() {
-        bypassedNodes = List.of();
-        scenario.converge();
-        return execute(first, QUORUM, "SELECT n FROM music.plays" + ROW);
-    }
-
-    private static String formatIncrement(int delta) {
-        return "UPDATE music.plays SET n = n + " + delta + ROW;
-    }
-
-    private void increment(SimulatedNode node, ConsistencyLevel consistency, int delta) {
-        execute(node, consistency, formatIncrement(delta));
-    }
-
-    private List<Integer> execute(SimulatedNode node, ConsistencyLevel consistency, String text) {
-        CqlResponse response = scenario.simulation.await(send(node, consistency, text));
-        assertThat(response.message()).as(text).isEmpty();
-        return response.values();
-    }
-
-    private CompletableFuture<CqlResponse> send(SimulatedNode node, ConsistencyLevel consistency, String text) {
-        return frontEnds.connect(node, 0, FrontEnds.ADMINISTRATOR).execute(consistency, text);
     }
 }

@@ -1,0 +1,99 @@
+package dev.tutti.simulator.scenario.request;
+
+import static dev.tutti.replication.request.ConsistencyLevel.ONE;
+import static dev.tutti.replication.request.ConsistencyLevel.QUORUM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.replication.request.counter.CounterStatistics;
+import dev.tutti.simulator.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No replica shows a part of a statement that has changed several counters of a partition. */
+class CounterAtomicityTest extends CounterScenario {
+    private static final String INCREMENT_BOTH = "UPDATE music.plays SET n += 100, m += 100" + ROW;
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1_200, 6_000})
+    void sendsWholeStatementToLiveReplicaThatMissedIt(int delayMillis) {
+        bypassedNodes = List.of(third);
+        execute(first, QUORUM, INCREMENT_BOTH);
+        isRepairPaused = true;
+        scenario.simulation.runFor(Duration.ofMillis(10));
+        bypassedNodes = List.of();
+        scenario.simulation.runFor(Duration.ofMillis(delayMillis));
+
+        increment(first, QUORUM, 1);
+
+        assertThat(readReplica(third, "n, m")).isIn(List.of(1), List.of(101, 100));
+        assertThat(readConverged()).containsExactly(101);
+    }
+
+    @Test
+    void keepsStatementWholeThatChangesTwoRows() {
+        bypassedNodes = List.of(third);
+        execute(first, QUORUM, "UPDATE music.plays SET n += 100, total += 100" + ROW);
+        isRepairPaused = true;
+        scenario.simulation.runFor(Duration.ofMillis(10));
+        bypassedNodes = List.of();
+
+        increment(first, QUORUM, 1);
+
+        assertThat(readReplica(third, "n, total")).isIn(List.of(1), List.of(101, 100));
+    }
+
+    @Test
+    void sendsNoLaterVersionToReplicaThatWasDown() {
+        isRepairPaused = true;
+        scenario.isolateNode(third);
+        scenario.simulation.runFor(Duration.ofSeconds(6));
+        execute(first, QUORUM, INCREMENT_BOTH);
+        increment(first, QUORUM, 1);
+        scenario.simulation.getNetwork().heal();
+
+        int sum = 101;
+        int writeCount = sentWriteCount;
+        for (int count = 0; count < 100; count++) {
+            increment(first, QUORUM, 1);
+            sum++;
+            List<Integer> values = readReplica(third, "n, m");
+            assertThat(values.size() == 2).isEqualTo(!values.isEmpty() && values.getFirst() > 100);
+        }
+
+        assertThat(sentWriteCount - writeCount).isGreaterThan(100);
+        assertThat(readConverged()).containsExactly(sum);
+    }
+
+    @Test
+    void opensFewCellsWhileLiveReplicaMissesManyStatements() {
+        bypassedNodes = List.of(third);
+
+        for (int index = 0; index < 20; index++) {
+            String rows = IntStream.range(100 * index, 100 * index + 400)
+                    .mapToObj(Integer::toString)
+                    .collect(Collectors.joining(","));
+            execute(first, QUORUM, "UPDATE music.plays SET m += 1 WHERE k = 1 AND c IN (" + rows + ")");
+        }
+
+        // The statements select 2,300 rows, and 8,000 with their repetitions.
+        assertThat(sumStatistics(CounterStatistics::openedCellCount)).isLessThan(3_000);
+    }
+
+    @Test
+    void opensNoFurtherCellsWithoutFaults() {
+        IntStream.range(0, 50).forEach(_ -> execute(first, QUORUM, INCREMENT_BOTH));
+
+        assertThat(sumStatistics(CounterStatistics::openedCellCount)).isEqualTo(2);
+        assertThat(readConverged()).containsExactly(5_000);
+    }
+
+    private List<Integer> readReplica(SimulatedNode node, String columns) {
+        scenario.simulation.runFor(Duration.ofMillis(10));
+        return execute(node, ONE, "SELECT " + columns + " FROM music.plays" + ROW);
+    }
+}

@@ -1,0 +1,152 @@
+package dev.tutti.simulator.scenario.request;
+
+import static dev.tutti.replication.request.ConsistencyLevel.ALL;
+import static dev.tutti.replication.request.ConsistencyLevel.ONE;
+import static dev.tutti.replication.request.ConsistencyLevel.QUORUM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.cluster.change.SchemaChange;
+import dev.tutti.cluster.metadata.ReplicaSet;
+import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.Tokens;
+import dev.tutti.cql.protocol.ErrorCode;
+import dev.tutti.simulator.cluster.SimulatedCluster;
+import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.simulator.statement.CqlResponse;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A delete of counters removes the increments before it and none after it, however late one of its attempts is. */
+class CounterDeleteTest extends CounterScenario {
+    private static final String DELETE = "DELETE FROM music.plays" + ROW;
+
+    static List<String> listDeletes() {
+        return List.of(
+                "DELETE n FROM music.plays" + ROW,
+                DELETE,
+                "DELETE FROM music.plays WHERE k = 1 AND c > 0",
+                "DELETE FROM music.plays WHERE k = 1");
+    }
+
+    @ParameterizedTest
+    @MethodSource("listDeletes")
+    void keepsIncrementsWhenAttemptsOfAcknowledgedDeleteArriveLate(String delete) {
+        increment(first, ALL, 1);
+        long timestamp = scenario.getTimestamp();
+        assertThat(awaitError(send(second, QUORUM, delete, timestamp))).isEmpty();
+        increment(first, QUORUM, 2);
+        scenario.converge();
+
+        assertThat(awaitError(send(third, QUORUM, delete, timestamp))).isEmpty();
+        assertThat(awaitError(send(third, QUORUM, delete, timestamp - 1_000))).contains("was not applied");
+
+        assertThat(readConverged()).containsExactly(2);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listDeletes")
+    void keepsIncrementsWhenSpeculativeAttemptHasLaterTimestamp(String delete) {
+        increment(first, ALL, 1);
+        long timestamp = scenario.getTimestamp();
+        assertThat(awaitError(send(second, QUORUM, delete, timestamp))).isEmpty();
+        increment(first, QUORUM, 2);
+
+        assertThat(awaitError(send(third, QUORUM, delete, timestamp + 100))).contains("was not applied");
+
+        assertThat(readConverged()).containsExactly(2);
+    }
+
+    @Test
+    void keepsIncrementsWhenAttemptIsPausedBetweenReadAndWrite() {
+        increment(first, ALL, 1);
+        long timestamp = scenario.getTimestamp();
+        int readCount = answeredReadCount;
+        CompletableFuture<CqlResponse> pausedAttempt = send(third, QUORUM, DELETE, timestamp);
+        scenario.simulation.runUntil(() -> answeredReadCount > readCount);
+        third.getProcess().pause();
+        assertThat(awaitError(send(second, QUORUM, DELETE, timestamp))).isEmpty();
+        increment(first, QUORUM, 2);
+
+        third.getProcess().resume();
+
+        assertThat(awaitError(pausedAttempt)).isEmpty();
+        assertThat(readConverged()).containsExactly(2);
+    }
+
+    @Test
+    void deletesIncrementsOfClientWhoseClockIsAheadOfItsOwn() {
+        assertThat(awaitError(send(first, QUORUM, formatIncrement(1), scenario.getTimestamp() + 500_000)))
+                .isEmpty();
+
+        assertThat(awaitError(send(second, QUORUM, DELETE, scenario.getTimestamp() - 500_000)))
+                .isEmpty();
+
+        assertThat(readConverged()).isEmpty();
+    }
+
+    @Test
+    void refusesDeleteWhoseTimestampCannotCoverAnIncrement() {
+        assertThat(awaitError(send(first, QUORUM, DELETE, scenario.getTimestamp() + 500_000)))
+                .isEmpty();
+        increment(first, QUORUM, 1);
+
+        CqlResponse response = scenario.simulation.await(send(second, QUORUM, DELETE, scenario.getTimestamp()));
+
+        assertThat(response.error()).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(response.message()).contains("was not applied", "new timestamp");
+        assertThat(readConverged()).containsExactly(1);
+    }
+
+    @Test
+    void deletesIncrementsOfItsOwnBatch() {
+        assertThat(awaitError(send(first, QUORUM, DELETE, scenario.getTimestamp() + 500_000)))
+                .isEmpty();
+
+        execute(first, QUORUM, "BEGIN COUNTER BATCH " + formatIncrement(1) + "; " + DELETE + "; APPLY BATCH");
+
+        assertThat(readConverged()).isEmpty();
+    }
+
+    /** The other replicas may have cut over, and then need not read the one that is cut off. */
+    @Test
+    void refusesDeleteAtOneOnSingleReplicaWhileFactorRises() {
+        increment(first, ALL, 1);
+        changeFactor(1);
+        scenario.converge();
+        SimulatedNode replica = scenario.cluster
+                .listNodes(node -> getReplicas(node).isCurrent(node.getNodeId()))
+                .getFirst();
+        changeFactor(3);
+        scenario.simulation.runUntil(() -> getReplicas(replica).isJoint());
+        scenario.isolateNode(replica);
+
+        CqlResponse response = scenario.simulation.await(send(replica, ONE, DELETE, scenario.getTimestamp()));
+
+        assertThat(response.error()).isEqualTo(ErrorCode.UNAVAILABLE);
+        scenario.simulation.getNetwork().heal();
+        assertThat(readConverged()).containsExactly(1);
+    }
+
+    private void changeFactor(int factor) {
+        scenario.cluster.apply(
+                new SchemaChange.AlterKeyspace(SimulatedCluster.KEYSPACE, SimulatedCluster.createReplication(factor)));
+    }
+
+    private ReplicaSet getReplicas(SimulatedNode node) {
+        TableMetadata table = scenario.cluster.getTable("plays");
+        long token = PartitionKey.of(table.id(), new byte[] {0, 0, 0, 1}).token();
+        return node.getMetadata()
+                .getReplicaSet(
+                        table.keyspaceId(),
+                        Tokens.getRange(token, node.getMetadata().getRangeCount()));
+    }
+
+    /** Returns the error message, which is empty on success. */
+    private String awaitError(CompletableFuture<CqlResponse> response) {
+        return scenario.simulation.await(response).message();
+    }
+}
