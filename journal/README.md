@@ -21,6 +21,8 @@
 - [Reads from data larger than memory](design/cold-reads.md)
 - [Compaction strategy](design/compaction.md)
 - [One compatibility floor](design/compatibility-floor.md)
+- [Deletes of counters that arrive twice](design/counter-deletes.md)
+- [Keeping a statement with several counters whole](design/counter-statements.md)
 - [Counters](design/counters.md)
 - [From a CQL request to row lists and back](design/cql-execution.md)
 - [Replication options, roles and values that differed from Cassandra](design/cql-semantics.md)
@@ -28,6 +30,7 @@
 - [Declaring a node dead](design/declaring-a-node-dead.md)
 - [Reads among deleted rows](design/deleted-rows.md)
 - [Direct reads through io_uring, and a block cache off the heap](design/direct-reads.md)
+- [Dividing the partitions of a handover](design/dividing-a-handover.md)
 - [Draining without client errors](design/draining.md)
 - [Adopting an epoch](design/epoch-adoption.md)
 - [The event loop and the transport](design/event-loop.md)
@@ -193,6 +196,13 @@
 - [One node that missed import_mode ended the import on all replicas](bugs/clocks/timestamp-floor-spreads.md)
 - [A timestamp from a fast client, or from clocks that are all fast, outranks later writes](bugs/clocks/undetectable-clock-errors.md)
 
+## bugs/counters
+
+- [A delete of a counter needed no quorum while the factor rose from 1](bugs/counters/delete-without-quorum-while-factor-rises.md)
+- [The reads of counter updates reserved no memory](bugs/counters/reads-without-reservation.md)
+- [A repeated delete of a counter removed later increments](bugs/counters/repeated-delete-removes-later-increments.md)
+- [A read at ONE showed one of a statement's two increments](bugs/counters/statement-partly-visible.md)
+
 ## bugs/cql
 
 - [A conditional batch kept its write to a row that it deleted](bugs/cql/conditional-batch-keeps-deleted-row.md)
@@ -332,6 +342,7 @@
 - [A node did not start if another user owned `cluster/`](bugs/membership/foreign-metadata-directory.md)
 - [A seed that had left founded a second cluster](bugs/membership/former-seed-founds-cluster.md)
 - [An acceptor's full disk kept another node's only copies unavailable](bugs/membership/full-acceptor-blocks-only-copies.md)
+- [A handover withheld whole partitions, and whole shards](bugs/membership/handover-withholds-whole-partitions.md)
 - [A joiner whose seeds had left waited indefinitely](bugs/membership/joiner-waits-for-departed-seeds.md)
 - [Nodes with damaged metadata did not start beside each other, or beside full peers](bugs/membership/lost-metadata-not-supplied.md)
 - [The metadata grew with each moved range](bugs/membership/metadata-grows-with-moves.md)
@@ -470,6 +481,7 @@
 - [A script of COPY statements failed when its `--host` stopped](bugs/tools/copy-fails-on-control-node-stop.md)
 - [COPY TO wrote another character than the stored one](bugs/tools/copy-lossy-encoding.md)
 - [COPY FROM stored malformed text as another value](bugs/tools/copy-malformed-uuid.md)
+- [`COPY FROM` multiplied a static counter](bugs/tools/copy-multiplies-static-counter.md)
 - [COPY FROM wrote 127 rows behind an invalid one](bugs/tools/copy-past-invalid-row.md)
 - [An import failed when a node went silent](bugs/tools/copy-retry-outlives-grace.md)
 - [A retried line of COPY FROM overwrote a later line](bugs/tools/copy-retry-reorders-rows.md)

@@ -1,5 +1,7 @@
 package dev.tutti.replication.request.counter;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RowMerger;
@@ -132,7 +134,7 @@ final class UnconfirmedWrites {
 
     /** Stops keeping the partition's writes, so that the replicas that lack one are lagging. */
     private void evictBacklog(PartitionKey key) {
-        Backlog backlog = backlogs.remove(key);
+        Backlog backlog = requireNonNull(backlogs.remove(key));
         totalBytes -= backlog.byteCount;
         if (backlog.generation == backlog.state.generation) {
             backlog.entries.forEach(entry -> backlog.state.laggingMask |= entry.missingMask);
