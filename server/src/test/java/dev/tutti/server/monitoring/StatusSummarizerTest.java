@@ -113,7 +113,7 @@ class StatusSummarizerTest {
         var ranges = new BitSet();
         ranges.set(0, TestReports.RANGE_COUNT / 4);
         var unavailable = new NodeReport.UnavailableRanges(
-                cluster.getKeyspaces().getFirst().id(), ranges.toByteArray(), new byte[0], null);
+                cluster.getKeyspaces().getFirst().id(), ranges.toByteArray(), new byte[0], new byte[0]);
         NodeReport restarted = createReport(ProcessState.SERVING, NO_TRAFFIC, List.of(unavailable), List.of());
 
         ClusterStatus status = summarize(cluster, node -> node.id() % 3 == 0 ? null : restarted);
