@@ -381,6 +381,7 @@
 - [`status --require-converged` passed while copies lacked writes](bugs/replication/false-convergence-after-stop.md)
 - [Four ways in which a forwarded statement waited or timed out without a fault](bugs/replication/forwarded-statements-starve.md)
 - [Large rows delay repair (open)](bugs/replication/large-rows-delay-repair.md)
+- [One large value made a scan of a small table take minutes](bugs/replication/large-value-slows-scan.md)
 - [After lowering the factor to one, a drop did not wait for the three current replicas](bugs/replication/lowered-factor-skips-adoption.md)
 - [Lowering a grace period left a backdated batch partial](bugs/replication/lowered-grace-leaves-batch-partial.md)
 - [Statements kept going to the one replica that reached no quorum](bugs/replication/proposer-without-quorum.md)

@@ -37,6 +37,9 @@ final class RangeScanPager {
     /** A request is planned for this share of what one answer can hold, since density varies. */
     private static final double PLANNED_ANSWER_SHARE = 0.7;
 
+    /** By which maxWaveLength changes. A large partition is thus found in a logarithmic number of waves. */
+    private static final int WAVE_LENGTH_FACTOR = 4;
+
     private final ShardRouter router;
     private final CoordinatorContext home;
     private final TableDensity density;
@@ -57,13 +60,16 @@ final class RangeScanPager {
 
     private final List<RangeRequest> wave = new ArrayList<>();
 
-    /** The wave covers every range from that of position to below this one, and may cover later ones. */
+    /** The wave covers every range from that of position to below this one. */
     private int waveEndRange;
 
     private int awaitedCount;
 
-    /** Falls when an answer exceeds its request's share of the reservation. */
-    private int maxWaveRequestCount = MAX_WAVE_REQUEST_COUNT;
+    /** In ranges. Falls when an answer exceeds its request's share of the reservation, and rises after oversizeEndRange. */
+    private int maxWaveLength;
+
+    /** The end of the latest wave in which an answer exceeded its share. */
+    private int oversizeEndRange;
 
     RangeScanPager(
             ShardRouter router,
@@ -79,6 +85,7 @@ final class RangeScanPager {
         this.consistency = consistency;
         this.callback = callback;
         rangeCount = home.shard.metadata().get().getRangeCount();
+        maxWaveLength = rangeCount;
         position = new PartitionKey(command.tableId(), command.firstToken(), Bytes.EMPTY);
         PartitionKey afterKey = command.afterKey();
         if (afterKey != null && afterKey.token() >= command.firstToken()) {
@@ -121,17 +128,28 @@ final class RangeScanPager {
         double offset = measureSpan(Tokens.getFirstToken(firstRange, rangeCount), position.token());
         int endRange = (int) Math.min(firstRange + offset + waveLength, getRange(command.lastToken())) + 1;
 
+        if (firstRange >= oversizeEndRange) {
+            maxWaveLength = Math.min(rangeCount, maxWaveLength * WAVE_LENGTH_FACTOR);
+        }
+        endRange = Math.min(endRange, firstRange + maxWaveLength);
+
         var unplanned = new BitSet(endRange);
         unplanned.set(firstRange, endRange);
-        wave.clear();
-        while (!unplanned.isEmpty() && wave.size() < maxWaveRequestCount) {
-            int range = unplanned.nextSetBit(0);
-            BitSet ranges = selectRanges(unplanned, range, mayGroupRanges ? (int) countPerRequest : 1);
+        var rangeSets = new ArrayList<BitSet>();
+        while (!unplanned.isEmpty() && rangeSets.size() < MAX_WAVE_REQUEST_COUNT) {
+            BitSet ranges =
+                    selectRanges(unplanned, unplanned.nextSetBit(0), mayGroupRanges ? (int) countPerRequest : 1);
             unplanned.andNot(ranges);
+            rangeSets.add(ranges);
+        }
+        waveEndRange = unplanned.isEmpty() ? endRange : unplanned.nextSetBit(0);
+        wave.clear();
+        for (BitSet ranges : rangeSets) {
+            ranges.clear(waveEndRange, rangeCount);
+            int range = ranges.nextSetBit(0);
             wave.add(new RangeRequest(
                     range == firstRange ? position : getRangeStart(range), new RangeScanScope(ranges, rowLimit)));
         }
-        waveEndRange = unplanned.isEmpty() ? endRange : unplanned.nextSetBit(0);
     }
 
     /** Returns firstRange, and up to maxCount ranges in all of those in candidates that can share its request. */
@@ -152,7 +170,7 @@ final class RangeScanPager {
     /** Takes the wave's partitions up to the first key beyond which some request has not listed its ranges. */
     private void finishWave() {
         RangeRequest limiting = wave.stream()
-                .filter(request -> request.stopKey != null && getRange(request.stopKey.token()) < waveEndRange)
+                .filter(request -> request.stopKey != null)
                 .min(Comparator.comparing(request -> request.stopKey))
                 .orElse(null);
         PartitionKey stopKey = limiting != null ? limiting.stopKey : getWaveEnd();
@@ -178,7 +196,10 @@ final class RangeScanPager {
             finish(true);
         } else if (limiting.failure instanceof RequestFailure.ExceedsReservation(int answerBytes)
                 && answerBytes <= command.reservedBytes()) {
-            maxWaveRequestCount = command.reservedBytes() / answerBytes;
+            // A wave has at most one request per range.
+            int length = waveEndRange - getRange(position.token());
+            maxWaveLength = Math.max(command.reservedBytes() / answerBytes, length / WAVE_LENGTH_FACTOR);
+            oversizeEndRange = waveEndRange;
             startWave();
         } else if (limiting.maySucceedRangeByRange()) {
             mayGroupRanges = false;

@@ -2,16 +2,23 @@ package dev.tutti.simulator.scenario.request;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.core.data.Atoms;
 import dev.tutti.core.data.ListedPartition;
+import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
+import dev.tutti.core.data.RowListWriter;
 import dev.tutti.core.runtime.MessageType;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.PartitionPage;
 import dev.tutti.replication.request.RangeScanCommand;
 import dev.tutti.replication.request.RequestFailure;
+import dev.tutti.replication.request.WriteAcknowledgement;
+import dev.tutti.simulator.Layouts;
+import dev.tutti.simulator.cluster.ClusterLayout;
 import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.simulator.model.RowCodec;
 import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.simulator.workload.BackgroundCallback;
 import java.time.Duration;
@@ -124,6 +131,52 @@ class RangeScanTest {
 
         assertThat(page.partitions()).hasSize(1);
         assertThat(requestCount).hasValue(2);
+    }
+
+    @Test
+    void transfersLargeValueOnceAndPassesEmptyRangesInFewRequests() {
+        int valueBytes = 400_000;
+        ClusterLayout fleet = Layouts.createFleetLayout(3);
+        // Consecutive ranges belong to different shards.
+        scenario = new Scenario(
+                1, new ClusterLayout(3, 3, 4, 3, fleet.graceSeconds(), fleet.maxDiskLatency(), fleet.settings()));
+        coordinator = scenario.getNode(0);
+        keys.forEach(key -> scenario.writeToAll(key, scenario.createValue(0, 1)));
+        var writer = new RowListWriter();
+        writer.beginRow(RowCodec.encodeRowKey(1));
+        writer.writeCell(
+                Atoms.FIRST_USER_COLUMN,
+                null,
+                scenario.getTimestamp(),
+                Atoms.NO_EXPIRY,
+                new byte[valueBytes],
+                0,
+                valueBytes);
+        writer.endRow();
+        assertThat(scenario.writeMutation(
+                        coordinator, new Mutation(keys.get(37), writer.output().toByteArray()), ConsistencyLevel.ALL))
+                .isInstanceOf(WriteAcknowledgement.class);
+        scenario.converge();
+        var requestCount = new AtomicInteger();
+        var responseBytes = new AtomicInteger();
+        scenario.simulation.getNetwork().setDropFilter(message -> {
+            requestCount.addAndGet(message.type() == MessageType.READ_REQUEST ? 1 : 0);
+            responseBytes.addAndGet(message.type() == MessageType.READ_RESPONSE ? message.payload().length : 0);
+            return false;
+        });
+
+        var listedKeys = new ArrayList<PartitionKey>();
+        RangeScanCommand command =
+                new RangeScanCommand(tableId, Long.MIN_VALUE, Long.MAX_VALUE, null, 100, 100, 0, 0, valueBytes * 3 / 2);
+        while (command != null) {
+            var page = (PartitionPage) requestPage(command);
+            page.partitions().forEach(partition -> listedKeys.add(partition.key()));
+            command = page.next();
+        }
+
+        assertThat(listedKeys).isEqualTo(keys);
+        assertThat(requestCount).hasValueLessThan(1_000);
+        assertThat(responseBytes).hasValueLessThan(4 * valueBytes);
     }
 
     /** An attester proves the reboot, and the marker the process restart. */
