@@ -11,6 +11,7 @@
 **Cost.** While a replica is away, that stamp is old. The cut then copies all writes since, for the ranges that the saver has not pulled since the participant's last import, or ever.
 That can exceed the command's timeout. It also starts a pull of them, after which a repeated command copies little, unless the imports go on.
 
-**Limit.** With two copies no token exists, so imports are assumed only if the peer is reachable when the saver's flush begins.
+**Two copies.** No link has a token for the imports from an only peer. The first fix assumed them if the peer was reachable when the saver's flush began, which missed a peer that returned during the flush.
+The saver now counts the imports into each range. That also spares it the older start while it imports nothing.
 
-**Test.** `SnapshotConsistencyTest.savesImportedAtomThatSupersedesPartOfRecentWrite`.
+**Test.** `SnapshotConsistencyTest.savesImportedAtomThatSupersedesPartOfRecentWrite` and `savesAtomImportedFromOnlyPeerDuringCapture`.

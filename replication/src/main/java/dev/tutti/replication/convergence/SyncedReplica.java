@@ -19,14 +19,21 @@ public record SyncedReplica(Endpoint endpoint, long syncedHlcTime, ImportCheck i
     /**
      * An import from a third replica can add atoms below syncedHlcTime, which may supersede later ones. So only
      * completeHlcTime bounds what the local replica lacks, unless this one's link to linkNodeId still has importToken.
+     * The local replica has no such link if it is the only participant. Its linkNodeId is then {@link #ANY_PEER}.
      */
     public record ImportCheck(
             int linkNodeId,
             long importToken,
             @JsonProperty("completeStamp") long completeHlcTime) {
+        private static final int ANY_PEER = -1;
+
         boolean isPassedBy(RangeReplica replica) {
-            return importToken != ReplicaLink.NO_TOKEN
-                    && replica.getLinks().stream()
+            if (importToken == ReplicaLink.NO_TOKEN) {
+                return false;
+            }
+            return linkNodeId == ANY_PEER
+                    ? replica.imports.getToken() == importToken
+                    : replica.getLinks().stream()
                             .anyMatch(link -> link.peer.nodeId == linkNodeId && link.getImportToken() == importToken);
         }
     }
@@ -52,11 +59,8 @@ public record SyncedReplica(Endpoint endpoint, long syncedHlcTime, ImportCheck i
                 .limit(replica.getReplicaSet().getIntersectionCount() - 1L)
                 .toList();
         long completeHlcTime = replica.getCompleteHlcTime();
-        // No token records the imports from an only peer, so they are assumed while it is reachable.
-        boolean isPeerReachable = replica.getLinks().stream().anyMatch(link -> link.peer.isReachable());
         ImportCheck localCheck = links.isEmpty()
-                ? new ImportCheck(
-                        localNodeId, ReplicaLink.NO_TOKEN, isPeerReachable ? completeHlcTime : closedTimestamp)
+                ? new ImportCheck(ImportCheck.ANY_PEER, replica.imports.getToken(), completeHlcTime)
                 : new ImportCheck(links.getFirst().peer.nodeId, links.getFirst().getImportToken(), completeHlcTime);
         Stream<SyncedReplica> peers = links.stream()
                 .map(link -> new SyncedReplica(

@@ -15,7 +15,6 @@ import dev.tutti.storage.PartitionScanner;
 import dev.tutti.storage.ScanRequest;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -101,18 +100,21 @@ public final class CutParticipant {
     /** Throws if this replica may have lost or purged an atom that scope selects. */
     private void checkScope(TransferScope scope) {
         ClusterMetadata metadata = shard.metadata().refresh();
-        TableMetadata table = scope.tableIds().stream()
+        List<TableMetadata> tables = scope.tableIds().stream()
                 .map(tableId -> Optional.ofNullable(metadata.getTable(tableId))
                         .orElseThrow(() -> new SnapshotException("tableId=" + tableId + " is unknown")))
-                .min(Comparator.comparingLong(candidate -> candidate.options().gcGraceSeconds()))
+                .toList();
+        int keyspaceId = tables.getFirst().keyspaceId();
+        long minGraceMicros = tables.stream()
+                .mapToLong(table -> table.gracePolicy().graceMicros())
+                .min()
                 .orElseThrow();
-        long minGraceMicros = TimeUnit.SECONDS.toMicros(table.options().gcGraceSeconds());
         for (int index = 0; index < scope.ranges().length; index++) {
             int range = scope.ranges()[index];
-            if (!shard.eligibility().canRead(table.keyspaceId(), range)) {
+            if (!shard.eligibility().canRead(keyspaceId, range)) {
                 throw new SnapshotException("range=" + range + " is not readable");
             }
-            if (shard.convergence().getRangeWatermark(table.keyspaceId(), range) - minGraceMicros
+            if (shard.convergence().getRangeWatermark(keyspaceId, range) - minGraceMicros
                     > scope.minHlcTimes()[index]) {
                 throw new SnapshotException(
                         "range=" + range + " may be purged above minStamp=" + scope.minHlcTimes()[index]);

@@ -8,9 +8,16 @@ package dev.tutti.replication.convergence.state;
 public final class RunningImports {
     private int count;
     private int staleCount;
+    private long startCount;
 
     public void recordStart() {
         count++;
+        startCount++;
+    }
+
+    /** Returns a number that changes with every import, or {@link ReplicaLink#NO_TOKEN} while one is running. */
+    public long getToken() {
+        return isEmpty() ? ReplicaLink.NO_TOKEN + 1 + startCount : ReplicaLink.NO_TOKEN;
     }
 
     /** @param isStale whether the import has been marked stale */

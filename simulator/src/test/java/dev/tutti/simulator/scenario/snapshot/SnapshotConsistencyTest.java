@@ -4,15 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.core.data.Atoms;
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.MessageType;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Capture;
 import dev.tutti.replication.snapshot.SnapshotProtocol.RestoreTarget;
+import dev.tutti.simulator.Layouts;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.model.Atom;
 import dev.tutti.simulator.model.Cell;
 import dev.tutti.simulator.model.Operation.Outcome;
 import dev.tutti.simulator.scenario.Scenario;
+import dev.tutti.simulator.statement.CqlClient;
 import dev.tutti.testkit.simulation.SimulatedNetwork;
 import dev.tutti.testkit.simulation.SimulatedNetwork.Message;
 import dev.tutti.testkit.simulation.Simulation;
@@ -116,6 +119,65 @@ class SnapshotConsistencyTest {
         scenario.converge();
 
         assertThat(restoreValues(driver, capture.join())).containsExactly(1, 3);
+    }
+
+    /** The peer is unreachable when the capture begins, and the saver imports its atom before the cut. */
+    @Test
+    void savesAtomImportedFromOnlyPeerDuringCapture() {
+        var scenario = new Scenario(1, 2, 2);
+        SimulatedNode saver = scenario.getNode(0);
+        SimulatedNode peer = scenario.getNode(1);
+        SimulatedNetwork network = scenario.simulation.getNetwork();
+        PartitionKey key = scenario.createKey(0);
+        var driver = new SnapshotDriver(scenario, saver);
+        scenario.pauseRepair();
+        long laterTimestamp = scenario.getTimestamp() + TimeUnit.MINUTES.toMicros(5);
+        scenario.writeOnlyTo(
+                List.of(peer),
+                key,
+                Atom.ofValue(new Cell(0, Cell.FIRST_COLUMN, Cell.NO_PATH), laterTimestamp, Atoms.NO_EXPIRY, 1));
+        scenario.isolateNode(peer);
+        scenario.simulation.runFor(Duration.ofSeconds(10));
+        var heldMessages = new ArrayList<Message>();
+        network.setDropFilter(message -> message.getRpcMethod().equals("cut.begin") && heldMessages.add(message));
+
+        CompletableFuture<Capture> capture = driver.startCapture();
+        scenario.simulation.runUntil(() -> !heldMessages.isEmpty());
+        network.heal();
+        // A round would come only after the timeout of the cut.
+        var repair = saver.call(node -> node.getShard(0)
+                .convergence()
+                .repairPartition(
+                        new Endpoint(saver.getAddress(), 0),
+                        new Endpoint(peer.getAddress(), 0),
+                        scenario.cluster.getKeyspace().id(),
+                        key,
+                        saver.getMetadata().getEpoch()));
+        scenario.simulation.await(repair);
+        assertThat(scenario.write(
+                        saver, ConsistencyLevel.ONE, key, scenario.createValue(0, 2), scenario.createValue(1, 3)))
+                .isEqualTo(Outcome.ACKNOWLEDGED);
+        network.setDropFilter(_ -> false);
+        heldMessages.forEach(network::deliver);
+        scenario.simulation.await(capture);
+        scenario.converge();
+
+        assertThat(restoreValues(driver, capture.join())).containsExactly(1, 3);
+    }
+
+    /** The flush and the linking take longer than the watermark needs to pass the start of the cut. */
+    @Test
+    void capturesTableWithZeroGraceAlthoughWatermarkPassesCut() {
+        var scenario = new Scenario(1, Layouts.createFleetLayout(3));
+        SimulatedNode saver = scenario.getNode(0);
+        CqlClient client = scenario.connectClient(0);
+        scenario.executeStatement(client, "CREATE TABLE music.queue (k int PRIMARY KEY) WITH gc_grace_seconds = 0");
+        scenario.executeStatement(client, "INSERT INTO music.queue (k) VALUES (1)");
+        scenario.converge();
+        var driver = new SnapshotDriver(scenario, saver);
+        saver.getProcess().setMaxDiskLatencyNanos(TimeUnit.SECONDS.toNanos(3));
+
+        assertThat(scenario.simulation.await(driver.startCapture()).parts()).isNotEmpty();
     }
 
     private void assertConsistentCapture(Scenario scenario) {
