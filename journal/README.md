@@ -12,6 +12,7 @@
 - [Anti-entropy rounds and transfers](design/anti-entropy.md)
 - [Background work on the log's disk](design/background-disk-use.md)
 - [A fixed or a steered throttle](design/background-scheduler.md)
+- [Purging waits for logged batches](design/batch-purge-survey.md)
 - [Sorted runs of bounded files](design/bounded-files.md)
 - [Snapshots in a bucket](design/bucket-snapshots.md)
 - [Linking lambdas at the start](design/call-site-linking.md)
@@ -373,6 +374,8 @@
 - [Repeated pulls of one backlog exceed the simulator's limit](bugs/replication/backlog-pulls-exceed-deadline.md)
 - [Recent differences starved a range's backlog](bugs/replication/backlog-starved-by-recent-pulls.md)
 - [A replay abandoned a batch that its coordinator was starting](bugs/replication/batch-abandoned-while-started.md)
+- [A backlog of logged batches exhausted the heap](bugs/replication/batch-backlog-exhausts-heap.md)
+- [A logged batch at THREE could finish on a minority](bugs/replication/batch-finishes-on-minority.md)
 - [Replays of a large backlog of batches overload the replicas](bugs/replication/batch-replays-overload-replicas.md)
 - [Damage after a cancelled move left half of a write](bugs/replication/cancelled-source-tears-write.md)
 - [A catch-up over many deleted rows never ended](bugs/replication/catch-up-over-deleted-rows.md)
@@ -384,6 +387,7 @@
 - [One large value made a scan of a small table take minutes](bugs/replication/large-value-slows-scan.md)
 - [After lowering the factor to one, a drop did not wait for the three current replicas](bugs/replication/lowered-factor-skips-adoption.md)
 - [Lowering a grace period left a backdated batch partial](bugs/replication/lowered-grace-leaves-batch-partial.md)
+- [An outage left logged batches partial for good](bugs/replication/outage-leaves-batch-partial.md)
 - [Statements kept going to the one replica that reached no quorum](bugs/replication/proposer-without-quorum.md)
 - [The purge fence fell behind earlier writes after a stop of all nodes](bugs/replication/purge-fence-recedes-after-stop.md)
 - [With fewer nodes than the factor, quorums shrank while ranges moved](bugs/replication/quorum-shrinks-during-move.md)
@@ -444,6 +448,7 @@
 - [A restore waited 30 minutes for a silent node](bugs/snapshots/restore-silent-node.md)
 - [A restore exited with 0 without completing its tables](bugs/snapshots/restore-stale-completion.md)
 - [A snapshot with a large deleted partition did not restore from a slow mount](bugs/snapshots/restore-timeout-on-deleted-data.md)
+- [A restore wrote half of a batch that was not finished](bugs/snapshots/restore-writes-part-of-open-batch.md)
 - [A node whose clock was ahead restored no rows with a TTL](bugs/snapshots/restore-wrong-clock-omits-rows.md)
 - [Retained batches made later snapshots slower](bugs/snapshots/retained-batches-slow-snapshots.md)
 - [After two changes of `shards`, snapshots failed and deletes freed no space](bugs/snapshots/snapshot-after-resharding.md)
@@ -455,6 +460,7 @@
 - [A snapshot that spanned the drop of a column restored deleted values](bugs/snapshots/snapshot-dropped-column.md)
 - [A snapshot through a former owner lacked the writes since the cutover](bugs/snapshots/snapshot-former-owner.md)
 - [A snapshot held rows of keyspaces that `--keyspace` omitted](bugs/snapshots/snapshot-holds-other-keyspaces.md)
+- [A snapshot lacked a batch's part in a new table](bugs/snapshots/snapshot-lacks-new-table-of-batch.md)
 - [A corrupt block that a snapshot found started no rebuild](bugs/snapshots/snapshot-leaves-damage-unreported.md)
 - [A flipped bit in the manifest made a restore omit rows](bugs/snapshots/snapshot-manifest-unchecked.md)
 - [Snapshots failed in a partly upgraded cluster](bugs/snapshots/snapshot-mixed-releases.md)
@@ -464,6 +470,7 @@
 - [One replica's damaged file stood in for another's intact copy](bugs/snapshots/snapshot-shared-damaged-file.md)
 - [A snapshot left out tables and columns that its contact had not heard of](bugs/snapshots/snapshot-stale-schema.md)
 - [With a rack down, a keyspace with two copies failed the snapshot](bugs/snapshots/snapshot-two-copies-rack-down.md)
+- [A table with `gc_grace_seconds = 0` failed every snapshot on slow disks](bugs/snapshots/zero-grace-fails-snapshots.md)
 
 ## bugs/storage
 

@@ -24,5 +24,7 @@ On three real nodes, with an outage of 16 s before a lowering to 30 s, the half 
 **Cost.** Tombstones from before the statement are purged up to one new period later. With the default period, that is ten days after the end of an import.
 A further lowering replaces the pause, so `gc_grace_seconds = 0` frees space after `cluster.min_grace`. A cluster that still has a node of 052ba24f has no logged batches, and no pause.
 
-**Tests.** In `LoggedBatchTest`: `finishesABackdatedBatchWhoseGracePeriodIsLowered`, `finishesAnUnmarkedBatchWhoseGracePeriodIsLowered`,
-`finishesANewBackdatedBatchFromTheFirstHalfOfALoweredGracePeriod` and `refusesANewBackdatedBatchAfterHalfOfALoweredGracePeriod`.
+**Later.** A table that was imported into once per period never purged. Since protocol version 6, [purging waits for the batches themselves](../../design/batch-purge-survey.md#a-changed-grace-period), and there is no pause.
+
+**Tests.** `BatchPurgeTest.purgesATableWhoseGracePeriodIsLoweredRepeatedly`. In `LoggedBatchTest`: `finishesABackdatedBatchWhoseGracePeriodIsLowered`, `finishesAnUnreadBatchWhoseGracePeriodIsLowered`
+and `refusesANewBackdatedBatchOnceTheGracePeriodIsLowered`.

@@ -19,6 +19,7 @@ import dev.tutti.replication.handover.HandoverReceiver;
 import dev.tutti.replication.request.DataService;
 import dev.tutti.replication.request.RequestStatistics;
 import dev.tutti.replication.request.batch.BatchReplayer;
+import dev.tutti.replication.request.batch.PurgeSurvey;
 import dev.tutti.replication.request.dispatch.Coordinator;
 import dev.tutti.replication.request.dispatch.ShardRouter;
 import dev.tutti.replication.request.routing.NodeSuspicions;
@@ -73,9 +74,13 @@ public final class DataNode {
         batchReplayers = routers.stream()
                 .map(router -> new BatchReplayer(router.getBatches()))
                 .toList();
-        for (int index = 0; index < shards.size(); index++) {
-            shards.get(index).startRecovery(batchReplayers.get(index));
-        }
+        controlLoop.requireSuccess(Futures.collect(IntStream.range(0, shards.size())
+                        .mapToObj(index -> shards.get(index)
+                                .startRecovery(routers.get(index).getBatches(), batchReplayers.get(index)))
+                        .toList())
+                .thenAcceptAsync(
+                        participants -> PurgeSurvey.start(controlLoop, controlRpc, cluster, participants),
+                        controlLoop));
         List<ShardContext> contexts = shards.stream().map(DataShard::context).toList();
         snapshots = new SnapshotService(
                 cluster,

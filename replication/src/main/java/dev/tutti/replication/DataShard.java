@@ -6,6 +6,7 @@ import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.InternalTable;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.core.runtime.Futures;
 import dev.tutti.core.runtime.Rpc;
 import dev.tutti.replication.convergence.Convergence;
 import dev.tutti.replication.convergence.recovery.NodeDisk;
@@ -13,7 +14,9 @@ import dev.tutti.replication.convergence.state.RangeReplica;
 import dev.tutti.replication.hints.HintService;
 import dev.tutti.replication.replica.Replica;
 import dev.tutti.replication.replica.ReplicaServer;
+import dev.tutti.replication.request.batch.BatchCoordinator;
 import dev.tutti.replication.request.batch.BatchReplayer;
+import dev.tutti.replication.request.batch.SurveyParticipant;
 import dev.tutti.replication.request.dispatch.Coordinator;
 import dev.tutti.replication.request.routing.NodeSuspicions;
 import dev.tutti.replication.request.scan.InternalTableScanner;
@@ -53,15 +56,19 @@ record DataShard(ShardContext context, Replica replica, Coordinator coordinator,
         return convergence.start().thenApply(_ -> serve(context, environment, settings, suspicions));
     }
 
-    /** Starts to finish the ballots and batches that their coordinators have left open. Callable from any thread. */
-    void startRecovery(BatchReplayer batchReplayer) {
-        context.loop().execute(() -> {
+    /**
+     * Starts to finish the ballots and batches that their coordinators have left open. Callable from any thread.
+     *
+     * @return completes on the shard's loop
+     */
+    CompletableFuture<SurveyParticipant> startRecovery(BatchCoordinator batches, BatchReplayer batchReplayer) {
+        return Futures.callOn(context.loop(), () -> {
             InternalTableScanner.Listener ballotSettler = transactions.startSettler(coordinator.forwarder());
             batchReplayer.start();
-            new InternalTableScanner(
-                            context,
-                            Map.of(InternalTable.BALLOTS, ballotSettler, InternalTable.BATCH_LOG, batchReplayer))
-                    .start(coordinator.context().timeoutNanos / 2);
+            var scanner = new InternalTableScanner(
+                    context, Map.of(InternalTable.BALLOTS, ballotSettler, InternalTable.BATCH_LOG, batchReplayer));
+            scanner.start(coordinator.context().timeoutNanos / 2);
+            return CompletableFuture.completedFuture(new SurveyParticipant(batches, batchReplayer, scanner));
         });
     }
 

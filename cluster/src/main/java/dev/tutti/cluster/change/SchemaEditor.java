@@ -22,6 +22,7 @@ import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.metadata.TableMetadata.ColumnDrop;
 import dev.tutti.cluster.metadata.TableOptions;
 import dev.tutti.cluster.metadata.Truncation;
+import dev.tutti.cluster.version.ClusterFeature;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -313,8 +314,11 @@ record SchemaEditor(MetadataBuilder builder) {
             List<ColumnDrop> drops,
             TableOptions options) {
         checkCounters(columns, options);
-        GracePolicy policy =
-                table.gracePolicy().withGrace(computeGraceMicros(columns, options), builder.confirmedMicros);
+        GracePolicy policy = table.gracePolicy()
+                .withGrace(
+                        computeGraceMicros(columns, options),
+                        builder.confirmedMicros,
+                        !builder.isEnabled(ClusterFeature.UNLIMITED_BATCH_REPLAYS));
         putTable(table, columns, droppedIds, drops, options, policy);
     }
 

@@ -63,14 +63,16 @@ public record GracePolicy(long graceMicros, long creationMicros, long timestampF
 
     /**
      * Changes the grace period at wall time nowMicros. What was refused then stays refused.
-     * A logged batch may be unfinished, so a lower period applies only after its whole
-     * length, as for a new table: a replay may start in the first half, and has the second half to finish
+     *
+     * @param pausesPurging whether a lower period applies only after its whole length, as for a new table. Under protocol
+     *     version 5, that gives unfinished logged batches the time for their replays
      */
-    public GracePolicy withGrace(long newGraceMicros, long nowMicros) {
+    public GracePolicy withGrace(long newGraceMicros, long nowMicros, boolean pausesPurging) {
         if (newGraceMicros == graceMicros) {
             return this;
         }
-        long newPauseEndMicros = newGraceMicros < graceMicros ? nowMicros + newGraceMicros : pauseEndMicros;
+        long newPauseEndMicros =
+                pausesPurging && newGraceMicros < graceMicros ? nowMicros + newGraceMicros : pauseEndMicros;
         return new GracePolicy(newGraceMicros, creationMicros, getRefusalHorizonMicros(nowMicros), newPauseEndMicros);
     }
 

@@ -11,7 +11,10 @@ public enum ClusterFeature {
     /** A Paxos proposal on a partition has an id, which a round that finishes it records. */
     PROPOSAL_IDS(6),
     /** An acceptor reports only the highest timestamp of a row's removed collection elements. */
-    OMITTED_ELEMENT_TOMBSTONES(6);
+    OMITTED_ELEMENT_TOMBSTONES(6),
+
+    /** Purging waits for the entries of logged batches, so a replay may write timestamps of any age. */
+    UNLIMITED_BATCH_REPLAYS(6);
 
     private final int minProtocolVersion;
 

@@ -220,6 +220,10 @@ public final class Convergence {
         return purgeRules.getTimestampFloor(tableId);
     }
 
+    public PurgeRules getPurgeRules() {
+        return purgeRules;
+    }
+
     /**
      * Records a live write or hint, in the task that checked it against {@link #getClosedTimestamp} and handed it to
      * storage. Recording a write twice, or on only some replicas, is safe: it costs a scan.

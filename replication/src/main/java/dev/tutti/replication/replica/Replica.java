@@ -57,17 +57,28 @@ public final class Replica {
 
     /** Applies a live write or a hint. OK means that it is durable and that the acknowledgement may count. */
     public void write(Fence fence, Mutation mutation, Mutation.Times times, ReplicaResponder responder) {
-        write(fence, mutation, times, responder, true);
+        write(fence, mutation, times, false, responder);
+    }
+
+    /** @param isReplay whether the write is of a logged batch for which purging waits, and so may be backdated */
+    public void write(
+            Fence fence, Mutation mutation, Mutation.Times times, boolean isReplay, ReplicaResponder responder) {
+        write(fence, mutation, times, isReplay, responder, true);
     }
 
     private void write(
-            Fence fence, Mutation mutation, Mutation.Times times, ReplicaResponder responder, boolean mayWait) {
+            Fence fence,
+            Mutation mutation,
+            Mutation.Times times,
+            boolean isReplay,
+            ReplicaResponder responder,
+            boolean mayWait) {
         int range = getRange(mutation.key());
         TableMetadata table = checkFence(fence, mutation.key(), range, responder);
         if (table == null) {
             return;
         }
-        ReplicaStatus status = checkTimes(table, times);
+        ReplicaStatus status = checkTimes(table, times, isReplay);
         if (status != ReplicaStatus.OK) {
             responder.respond(status, status == ReplicaStatus.TIMESTAMP_CLOSED ? convergence.getClosedTimestamp() : 0);
         } else if (eligibility.canAdmit(table.keyspaceId(), range)) {
@@ -76,21 +87,23 @@ public final class Replica {
             shard.loop()
                     .requireSuccess(convergence
                             .waitUntilBootstrapStarts(table.keyspaceId(), range)
-                            .thenRun(() -> write(fence, mutation, times, responder, false)));
+                            .thenRun(() -> write(fence, mutation, times, isReplay, responder, false)));
         } else {
             responder.respond(ReplicaStatus.NOT_READY, 0);
         }
     }
 
-    private ReplicaStatus checkTimes(TableMetadata table, Mutation.Times times) {
+    private ReplicaStatus checkTimes(TableMetadata table, Mutation.Times times, boolean isReplay) {
         if (!shard.cluster().getTimeService().getClusterClock().tryReach(times.maxHlcTime())) {
             return ReplicaStatus.CLOCK_AHEAD;
         }
         if (times.minHlcTime() <= convergence.getClosedTimestamp()) {
             return ReplicaStatus.TIMESTAMP_CLOSED;
         }
-        boolean isBackdated = table.gracePolicy().isBackdated(times.minTimestamp(), times.maxHlcTime())
-                || times.minTimestamp() <= convergence.getTimestampFloor(table.id());
+        boolean isBackdated = isReplay
+                ? times.minTimestamp() <= convergence.getPurgeRules().getReplayFloor(table.id())
+                : table.gracePolicy().isBackdated(times.minTimestamp(), times.maxHlcTime())
+                        || times.minTimestamp() <= convergence.getTimestampFloor(table.id());
         return isBackdated ? ReplicaStatus.BACKDATED : ReplicaStatus.OK;
     }
 
@@ -104,7 +117,7 @@ public final class Replica {
         int keyspaceId = table.keyspaceId();
         long hlcTime = times.maxHlcTime();
         ReplicaStatus status = ranges.stream().allMatch(range -> eligibility.canAdmit(keyspaceId, range))
-                ? checkTimes(table, times)
+                ? checkTimes(table, times, false)
                 : ReplicaStatus.NOT_READY;
         if (status != ReplicaStatus.OK) {
             return CompletableFuture.completedFuture(status);

@@ -27,7 +27,8 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * request   requestId (8 bytes), slot (1 byte), {@link Fence}, {@link ReplicaRead} or {@link Mutation},
- *           for a write that needs a clock check the latest wall time at which it may be stored (8 bytes)
+ *           for a write that needs a clock check the latest wall time at which it may be stored (8 bytes),
+ *           or for the replay of a logged batch {@link #REPLAY_FLAG} (1 byte)
  * response  requestId, slot, {@link ReplicaStatus} (1 byte), detail (varint), {@link ReadResult},
  *           the trusted wall time or Long.MIN_VALUE (8 bytes),
  *           with {@link ReplicaRead#REPORTS_INCARNATION} the incarnation (8 bytes),
@@ -35,6 +36,8 @@ import org.slf4j.LoggerFactory;
  * </pre>
  */
 public final class ReplicaServer {
+    public static final int REPLAY_FLAG = 1;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaServer.class);
 
     /** Bounds the requests that wait for this shard to reach their coordinator's epoch. */
@@ -116,6 +119,7 @@ public final class ReplicaServer {
             responder.respond(ReplicaStatus.STORAGE_FAILED, 0);
             return;
         }
+        boolean isReplay = payload.remaining() == 1 && payload.readUnsignedByte() == REPLAY_FLAG;
         if (payload.hasRemaining() && !checkClock(payload.readLong(), responder)) {
             return;
         }
@@ -125,9 +129,9 @@ public final class ReplicaServer {
         if (!coordinatorTimestamps.admitWrite(sender.address(), mutation.key().tableId(), requestMicros)) {
             responder.respond(ReplicaStatus.OVERLOADED, 0);
         } else if (mustAwaitEpoch(fence, mutation.key(), sender)) {
-            runAfterFetch(fence, responder, () -> replica.write(fence, mutation, times, responder));
+            runAfterFetch(fence, responder, () -> replica.write(fence, mutation, times, isReplay, responder));
         } else {
-            replica.write(fence, mutation, times, responder);
+            replica.write(fence, mutation, times, isReplay, responder);
         }
     }
 

@@ -61,6 +61,23 @@ public enum ConsistencyLevel {
         return getRequiredCount(factor) > majority.getRequiredCount(factor) ? this : majority;
     }
 
+    /**
+     * Returns whether a write at this level has reached a majority of each group of key's replicas. A fixed count may not
+     * while the range moves, as from seven replicas to three.
+     */
+    public boolean impliesMajority(ClusterMetadata metadata, PartitionKey key) {
+        KeyspaceMetadata keyspace = findKeyspace(metadata, key);
+        return this == ALL
+                || this == QUORUM
+                || keyspace == null
+                || (getRequiredCount(keyspace.replication().factor())
+                                >= findMajority(metadata, key)
+                                        .getRequiredCount(keyspace.replication().factor())
+                        && !keyspace.replicaSets()
+                                .get(Tokens.getRange(key.token(), metadata.getRangeCount()))
+                                .isMoving());
+    }
+
     private static @Nullable KeyspaceMetadata findKeyspace(ClusterMetadata metadata, PartitionKey key) {
         TableMetadata table = metadata.getTable(key.tableId());
         return table == null ? null : metadata.getKeyspace(table.keyspaceId());

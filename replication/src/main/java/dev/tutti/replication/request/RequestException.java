@@ -4,15 +4,19 @@ package dev.tutti.replication.request;
 public final class RequestException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    private final boolean isOverload;
+    private final transient RequestFailure failure;
 
-    RequestException(RequestFailure failure) {
+    public RequestException(RequestFailure failure) {
         super(failure.message());
-        isOverload = failure.isOverload();
+        this.failure = failure;
     }
 
     /** See {@link RequestFailure#isOverload}. */
     public boolean isOverload() {
-        return isOverload;
+        return failure.isOverload();
+    }
+
+    public RequestFailure getFailure() {
+        return failure;
     }
 }

@@ -36,13 +36,13 @@ public final class PartFloors {
                 .collect(Collectors.toMap(TimestampFloor::tableId, TimestampFloor::timestamp, Math::max)));
     }
 
-    /** Returns the function from a token of table to the floor of the part that has it. */
+    /** Returns the function from a token of table to the replay floor of the part that has it. */
     public LongUnaryOperator indexByToken(Table table, int rangeCount) {
         var floorsByRange = new long[rangeCount];
         floorsByPart.forEach((part, floors) -> {
             long floorMicros = floors.stream()
                     .filter(floor -> floor.tableId() == table.id())
-                    .mapToLong(TimestampFloor::timestamp)
+                    .mapToLong(TimestampFloor::getReplayFloor)
                     .max()
                     .orElse(Long.MIN_VALUE);
             part.ranges().stream()

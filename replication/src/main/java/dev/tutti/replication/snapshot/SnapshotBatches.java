@@ -1,5 +1,6 @@
 package dev.tutti.replication.snapshot;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tutti.cluster.ClusterService;
 import dev.tutti.cluster.change.RetainBatches;
 import dev.tutti.cluster.metadata.BatchRetention;
@@ -14,11 +15,13 @@ import dev.tutti.replication.request.batch.BatchCoordinator;
 import dev.tutti.replication.request.batch.BatchExporter;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Table;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -48,8 +51,13 @@ public final class SnapshotBatches {
     /**
      * @param mutations serialized, of any tables of the snapshot
      * @param nextPosition null if no page remains
+     * @param otherTableIds the tables outside the snapshot that the same batches write; null from protocol version 5
      */
-    public record ExportedPage(byte[] mutations, List<Integer> tableIds, byte @Nullable [] nextPosition) {}
+    public record ExportedPage(
+            byte[] mutations,
+            List<Integer> tableIds,
+            byte @Nullable [] nextPosition,
+            @JsonProperty(required = false) @Nullable List<Integer> otherTableIds) {}
 
     private final ClusterService cluster;
     private final EventLoop loop;
@@ -114,9 +122,13 @@ public final class SnapshotBatches {
 
     private static ExportedPage encodePage(BatchExporter.Page page, List<Table> tables) {
         Set<Integer> tableIds = tables.stream().map(Table::id).collect(Collectors.toSet());
-        List<Mutation> selected = page.mutations().stream()
-                .filter(mutation -> tableIds.contains(mutation.key().tableId()))
-                .toList();
+        Predicate<Mutation> isSelected =
+                mutation -> tableIds.contains(mutation.key().tableId());
+        Map<Boolean, List<Mutation>> mutationsBySelection = page.batches().stream()
+                .filter(batch -> batch.stream().anyMatch(isSelected))
+                .flatMap(List::stream)
+                .collect(Collectors.partitioningBy(isSelected));
+        List<Mutation> selected = mutationsBySelection.getOrDefault(true, List.of());
         var output = new ByteWriter();
         selected.forEach(mutation -> mutation.writeTo(output));
         byte[] mutations = output.takeBytes();
@@ -126,16 +138,21 @@ public final class SnapshotBatches {
         }
         return new ExportedPage(
                 mutations,
-                selected.stream()
-                        .map(mutation -> mutation.key().tableId())
-                        .distinct()
-                        .toList(),
-                lastKey == null ? null : output.takeBytes());
+                listTableIds(selected),
+                lastKey == null ? null : output.takeBytes(),
+                listTableIds(mutationsBySelection.getOrDefault(false, List.of())));
+    }
+
+    private static List<Integer> listTableIds(List<Mutation> mutations) {
+        return mutations.stream()
+                .map(mutation -> mutation.key().tableId())
+                .distinct()
+                .toList();
     }
 
     /**
      * Returns the mutations of an exported page that a restore writes to one table. It leaves out one whose deletion the
-     * part of its range may have purged. That mutation was a grace period old at the capture, so the part has had it.
+     * part of its range may have purged. Purging waits for unfinished batches, so the part has had that mutation.
      *
      * @param getFloor gives the highest such timestamp for a token
      */

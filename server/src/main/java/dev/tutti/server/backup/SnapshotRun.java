@@ -19,8 +19,10 @@ import dev.tutti.server.api.AdminException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +32,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -58,6 +61,7 @@ public final class SnapshotRun {
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotRun.class);
     private static final int MAX_FAILURES_PER_NODE = 2;
     private static final int MAX_COPY_ATTEMPT_COUNT = 3;
+    private static final int MAX_CATALOG_CHANGE_COUNT = 3;
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
     /** Exceeds the time for which a node waits for its peers. */
@@ -78,6 +82,7 @@ public final class SnapshotRun {
     private final Set<String> verifiedPartNames = ConcurrentHashMap.newKeySet();
     private final AtomicLong copiedBytes = new AtomicLong();
     private SnapshotManifest manifest;
+    private int catalogChangeCount;
 
     /** @param coordinators the nodes that can plan the snapshot, in order of preference */
     public SnapshotRun(
@@ -130,7 +135,11 @@ public final class SnapshotRun {
             while (!manifest.listMissingRanges().isEmpty()) {
                 captureMissingRanges();
             }
-            List<SavedBatches.Page> pages = manifest.batches() == null ? List.of() : saveBatchPages();
+            var otherTableIds = new HashSet<Integer>();
+            List<SavedBatches.Page> pages = manifest.batches() == null ? List.of() : saveBatchPages(otherTableIds);
+            if (!otherTableIds.isEmpty() && addNewTables(otherTableIds)) {
+                continue;
+            }
             retainBatches();
             SavedBatches batches = manifest.batches();
             if (batches != null && manifest.listMissingRanges().isEmpty()) {
@@ -155,7 +164,40 @@ public final class SnapshotRun {
         manifest = manifest.withBatches(new SavedBatches(epoch, null));
     }
 
-    private List<SavedBatches.Page> saveBatchPages() throws IOException {
+    /**
+     * A batch that also writes a table that was created after the snapshot began would be restored in part. If tableIds has
+     * such a table, takes the latest catalog, drops the parts, and returns true.
+     */
+    private boolean addNewTables(Set<Integer> tableIds) {
+        Catalog latest = fetchLatestCatalog();
+        Predicate<String> isRequested = keyspace ->
+                manifest.keyspaceNames().isEmpty() || manifest.keyspaceNames().contains(keyspace);
+        List<Table> tables = latest.tables().stream()
+                .filter(table -> isRequested.test(table.keyspace()))
+                .toList();
+        if (tables.stream().noneMatch(table -> tableIds.contains(table.id()))) {
+            return false;
+        }
+        if (++catalogChangeCount > MAX_CATALOG_CHANGE_COUNT) {
+            throw new SnapshotException("logged batches have written a new table during each of " + catalogChangeCount
+                    + " captures; repeat the command while no table is being created");
+        }
+        List<Keyspace> keyspaces = latest.keyspaces().stream()
+                .filter(keyspace -> isRequested.test(keyspace.name()))
+                .toList();
+        manifest = manifest.withParts(List.of())
+                .withCatalog(new Catalog(
+                        tables, keyspaces, manifest.source().catalog().roles()));
+        return true;
+    }
+
+    private Catalog fetchLatestCatalog() {
+        return callAnyNode(AdminEndpoint.SNAPSHOT_SOURCE, new AdminEndpoint.Empty())
+                .catalog();
+    }
+
+    /** @param otherTableIds receives the tables outside the snapshot that the saved batches write */
+    private List<SavedBatches.Page> saveBatchPages(Set<Integer> otherTableIds) throws IOException {
         var pages = new ArrayList<SavedBatches.Page>();
         for (Keyspace keyspace : manifest.source().catalog().keyspaces()) {
             byte[] position = null;
@@ -171,6 +213,7 @@ public final class SnapshotRun {
                     pages.add(new SavedBatches.Page(
                             name, SavedBatches.computeChecksum(page.mutations()), page.tableIds()));
                 }
+                otherTableIds.addAll(Objects.requireNonNullElse(page.otherTableIds(), List.of()));
                 position = page.nextPosition();
             } while (position != null);
         }
@@ -220,8 +263,7 @@ public final class SnapshotRun {
 
     /** The parts may have fields that were added, and lack tombstones that were purged, after the snapshot began. */
     private void applyLatestSchema() {
-        Catalog latest = callAnyNode(AdminEndpoint.SNAPSHOT_SOURCE, new AdminEndpoint.Empty())
-                .catalog();
+        Catalog latest = fetchLatestCatalog();
         manifest = manifest.withCatalog(LatestTypes.apply(manifest.source().catalog(), latest)
                 .raiseTimestampFloors(
                         latest.tables().stream().collect(Collectors.toMap(Table::id, Table::timestampFloorMicros))));

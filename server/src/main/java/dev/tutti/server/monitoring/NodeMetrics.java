@@ -282,7 +282,7 @@ final class NodeMetrics {
                 node.sumBatches(BatchStatistics::overdueCount));
         addGauge(
                 "batches_abandoned",
-                "Stored batches that became too old for a replay, and may be partial",
+                "Stored batches whose timestamp a table had purged past, so that they may be partial",
                 node.sumBatches(BatchStatistics::abandonedCount));
     }
 

@@ -131,7 +131,7 @@ record NodeSample(
         cluster.pendingDataLosses().forEach(loss -> warnings.add(loss.formatWarning()));
         if (sumBatches(BatchStatistics::abandonedCount) > 0) {
             warnings.add(
-                    "a logged batch may be partial, because an outage outlasted half the grace period of one of its tables; the log of one of its replicas names the partitions");
+                    "a logged batch may be partial, because one of its tables had purged deletes past its timestamp; the log of one of its replicas names the partitions");
         }
         if (isDiskFull()) {
             warnings.add("the disk is full, so writes are refused; free space or add nodes");

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class AdminJsonTest {
     @Test
     void decodesAPageWithALargeBatch() {
-        var page = new ExportedPage(new byte[16 << 20], List.of(1), null);
+        var page = new ExportedPage(new byte[16 << 20], List.of(1), null, List.of());
 
         assertThat(AdminJson.decode(AdminJson.encode(page), ExportedPage.class).mutations())
                 .hasSameSizeAs(page.mutations());

@@ -3,13 +3,29 @@ package dev.tutti.server.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tutti.cluster.metadata.Replication;
+import dev.tutti.cluster.metadata.TableOptions;
 import dev.tutti.replication.snapshot.BucketLocation;
+import dev.tutti.replication.snapshot.SnapshotBatches.ExportRequest;
+import dev.tutti.replication.snapshot.SnapshotBatches.ExportedPage;
+import dev.tutti.replication.snapshot.SnapshotBatches.Retention;
+import dev.tutti.replication.snapshot.SnapshotBatches.RetentionRequest;
 import dev.tutti.replication.snapshot.SnapshotDirectory;
+import dev.tutti.replication.snapshot.SnapshotProtocol.Assignment;
+import dev.tutti.replication.snapshot.SnapshotProtocol.Capture;
+import dev.tutti.replication.snapshot.SnapshotProtocol.CaptureRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Catalog;
+import dev.tutti.replication.snapshot.SnapshotProtocol.ConfirmedEpoch;
+import dev.tutti.replication.snapshot.SnapshotProtocol.Keyspace;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Part;
+import dev.tutti.replication.snapshot.SnapshotProtocol.Plan;
+import dev.tutti.replication.snapshot.SnapshotProtocol.PlanRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Source;
+import dev.tutti.replication.snapshot.SnapshotProtocol.Table;
 import dev.tutti.server.api.AdminEndpoint;
 import dev.tutti.server.api.AdminException;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -17,6 +33,8 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SnapshotRunTest {
     @Test
@@ -27,6 +45,56 @@ class SnapshotRunTest {
     @Test
     void keepsTheRetentionOfAFailedSnapshotThatCanBeContinued() {
         assertThat(listCallsOfFailedRun(true)).doesNotContain(AdminEndpoint.RELEASE_BATCHES);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"music, 2", "other, 1"})
+    void capturesAgainIfABatchWritesANewTableOfARequestedKeyspace(String keyspace, int expectedTableCount)
+            throws IOException {
+        var keyspaces = List.of(new Keyspace("music", new Replication(Replication.Strategy.values()[0], 1), List.of()));
+        List<Table> tables = List.of(createTable(1, "music"), createTable(2, keyspace));
+        var capturedTables = new ArrayList<List<Table>>();
+        var nodes = new NodeCaller() {
+            @Override
+            @SuppressWarnings("unchecked")
+            public <Q extends Record, R> R call(
+                    String address, AdminEndpoint<Q, R> endpoint, Q request, Duration timeout) {
+                return (R)
+                        switch (request) {
+                            case RetentionRequest _ ->
+                                endpoint.equals(AdminEndpoint.RETAIN_BATCHES)
+                                        ? new Retention(1)
+                                        : new AdminEndpoint.Empty();
+                            case PlanRequest plan ->
+                                new Plan(
+                                        new ConfirmedEpoch(1, address),
+                                        List.of(new Assignment(address, plan.ranges())));
+                            case CaptureRequest capture -> {
+                                capturedTables.add(capture.tables());
+                                yield new Capture(List.of(new Part("part", address, capture.ranges(), List.of(), 0)));
+                            }
+                            case ExportRequest export ->
+                                new ExportedPage(
+                                        new byte[0],
+                                        List.of(),
+                                        null,
+                                        export.tables().size() == 1 ? List.of(2) : List.of());
+                            default -> new Source("cluster", 1, new Catalog(tables, keyspaces, List.of()), true);
+                        };
+            }
+        };
+        var source = new Source("cluster", 1, new Catalog(tables.subList(0, 1), keyspaces, List.of()), true);
+        SnapshotManifest empty = SnapshotManifest.createEmpty(Instant.EPOCH, List.of("music"), false, source);
+
+        SnapshotManifest saved =
+                new SnapshotRun(List.of("node"), nodes, new EmptyTarget(true), empty, _ -> {}).execute();
+
+        assertThat(saved.source().catalog().tables()).hasSize(expectedTableCount);
+        assertThat(capturedTables.getLast()).hasSize(expectedTableCount);
+    }
+
+    private static Table createTable(int id, String keyspace) {
+        return new Table(id, keyspace, "t" + id, List.of(), new TableOptions(0, 0, ""), List.of(), Long.MIN_VALUE);
     }
 
     /** Runs a snapshot that has a retention, with a node that refuses every call. */
@@ -43,26 +111,26 @@ class SnapshotRunTest {
         var source = new Source("cluster", 1, new Catalog(List.of(), List.of(), List.of()), true);
         SnapshotManifest manifest = SnapshotManifest.createEmpty(Instant.EPOCH, List.of(), true, source)
                 .withBatches(new SavedBatches(1, null));
-        var run = new SnapshotRun(List.of("node"), nodes, new UnusedTarget(isResumable), manifest, _ -> {});
+        var run = new SnapshotRun(List.of("node"), nodes, new EmptyTarget(isResumable), manifest, _ -> {});
 
         assertThatThrownBy(run::execute).hasMessageContaining("the node is stopping");
         return endpoints;
     }
 
-    private record UnusedTarget(boolean isResumable) implements SnapshotTarget {
+    private record EmptyTarget(boolean isResumable) implements SnapshotTarget {
         @Override
         public SnapshotDirectory getDirectory() {
-            throw new UnsupportedOperationException();
+            return new SnapshotDirectory(Path.of("snapshot"));
         }
 
         @Override
         public @Nullable BucketLocation getBucket() {
-            throw new UnsupportedOperationException();
+            return null;
         }
 
         @Override
         public Part savePart(Part part, LongConsumer copyListener) {
-            throw new UnsupportedOperationException();
+            return part;
         }
 
         @Override
@@ -71,13 +139,9 @@ class SnapshotRunTest {
         }
 
         @Override
-        public void recordProgress(SnapshotManifest manifest) {
-            throw new UnsupportedOperationException();
-        }
+        public void recordProgress(SnapshotManifest manifest) {}
 
         @Override
-        public void completeSnapshot(SnapshotManifest manifest, long copiedBytes) {
-            throw new UnsupportedOperationException();
-        }
+        public void completeSnapshot(SnapshotManifest manifest, long copiedBytes) {}
     }
 }

@@ -83,7 +83,7 @@ public final class BatchWorkload {
         random = cluster.getSimulation().createRandom();
         frontEnds = new FrontEnds(cluster);
         meanIntervalNanos = TimeUnit.MILLISECONDS.toNanos(random.nextInt(10, 60));
-        hasShortGrace = random.nextInt(3) == 0;
+        hasShortGrace = random.nextInt(3) > 0;
     }
 
     /** Call it before faults begin. */
@@ -112,7 +112,6 @@ public final class BatchWorkload {
         cluster.waitUntilSettled(cluster.getTrueWallMicros());
         cluster.waitUntilNone(() -> findOpenEntry(cluster));
         var idsByPart = new HashMap<Part, List<Integer>>();
-        var partialBatches = new ArrayList<Batch>();
         for (Batch batch : batches) {
             Set<Boolean> existences = batch.parts.stream()
                     .filter(this::isCurrent)
@@ -122,16 +121,12 @@ public final class BatchWorkload {
                     .collect(Collectors.toSet());
             existences.forEach(exists -> checkRow(batch, exists));
             if (existences.size() > 1) {
-                partialBatches.add(batch);
+                throw new AssertionError("a logged batch is partial: " + batch);
             }
         }
-        if (!hasShortGrace && !partialBatches.isEmpty()) {
-            throw new AssertionError("a logged batch is partial: " + partialBatches.getFirst());
+        if (countAbandonedBatches(cluster) > 0) {
+            throw new AssertionError("a logged batch is reported as abandoned");
         }
-        cluster.waitUntilNone(() -> partialBatches.isEmpty() || countAbandonedBatches(cluster) >= partialBatches.size()
-                ? Optional.empty()
-                : Optional.of("a partial batch is not reported: " + partialBatches));
-        LOGGER.info("{} of {} batches are partial, and reported", partialBatches.size(), batches.size());
         TABLE_NAMES.forEach(
                 name -> executeUntilSuccessful("DROP TABLE IF EXISTS " + SimulatedCluster.KEYSPACE + "." + name));
     }

@@ -1,17 +1,25 @@
 package dev.tutti.replication.convergence.purge;
 
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.InternalTable;
 import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
 import dev.tutti.replication.convergence.state.KeyspaceReplicas;
 import dev.tutti.replication.convergence.state.ReplicaState.Phase;
 import dev.tutti.replication.convergence.state.ReplicaTable;
 import dev.tutti.storage.RetentionPolicy;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides what compaction may purge, and keeps that safe while replicas disagree about a grace period. Confined to the
@@ -23,15 +31,38 @@ import org.agrona.collections.Long2LongHashMap;
  *   <li>After a period is raised, a replica that does not know yet still purges by the shorter one, up to the closed
  *   timestamp
  *       that this shard had when it applied the change. This shard keeps refusing those timestamps: its <i>floor</i>.
+ *   <li>The replay of a logged batch is exempt from that floor. So a table that such batches can write purges only up to a
+ *       {@link PurgeRelease}. The highest timestamp that this shard may have purged is its <i>replay floor</i>.
  * </ul>
  */
 public final class PurgeRules {
-    public record TimestampFloor(int tableId, long timestamp) {}
+    private static final int MAX_RELEASE_COUNT = 64;
+
+    /**
+     * In a cluster that lacks {@link ClusterFeature#UNLIMITED_BATCH_REPLAYS}, a shard waits this long for it before it purges
+     * without releases. The last start of an upgrade enables it, so stored entries survive a restart of all nodes.
+     */
+    private static final long UPGRADE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+    /** @param replayTimestamp null if it was stored or sent by protocol version 5, which purges up to timestamp */
+    public record TimestampFloor(
+            int tableId, long timestamp, @Nullable Long replayTimestamp) {
+        public long getReplayFloor() {
+            return replayTimestamp == null ? timestamp : replayTimestamp;
+        }
+    }
 
     private final ConvergenceContext context;
     private final ReplicaTable table;
     private final Long2LongHashMap floorsByTableId = new Long2LongHashMap(Long.MIN_VALUE);
+    private final Long2LongHashMap replayFloorsByTableId = new Long2LongHashMap(Long.MIN_VALUE);
+
+    /** The latest is first. A range whose watermark is behind uses an earlier one. */
+    private final Deque<PurgeRelease> releases = new ArrayDeque<>();
+
+    private final long startNanos;
     private ClusterMetadata appliedMetadata;
+    private Set<Integer> batchTableIds;
     private long lastClosedTimestamp = RetentionPolicy.NONE;
     /** When a grace period was last lowered, or else when the shard started, since one may have been before. */
     private long fenceNanos;
@@ -41,7 +72,26 @@ public final class PurgeRules {
         this.table = table;
 
         appliedMetadata = context.getMetadata();
-        fenceNanos = context.getNowNanos();
+        batchTableIds = findBatchTableIds(appliedMetadata);
+        startNanos = context.getNowNanos();
+        fenceNanos = startNanos;
+    }
+
+    /** Returns the tables that the replay of a logged batch can write. */
+    private static Set<Integer> findBatchTableIds(ClusterMetadata metadata) {
+        return metadata.getStoredTables().stream()
+                .filter(definition ->
+                        !definition.hasCounters() && InternalTable.findKind(definition.id()) != InternalTable.BALLOTS)
+                .map(TableMetadata::id)
+                .collect(Collectors.toUnmodifiableSet());
+    }
+
+    /** Returns the tables that purge only up to a {@link PurgeRelease}. */
+    public Set<Integer> getHeldTableIds() {
+        return appliedMetadata.isEnabled(ClusterFeature.UNLIMITED_BATCH_REPLAYS)
+                        || context.getNowNanos() - startNanos < UPGRADE_TIMEOUT_NANOS
+                ? batchTableIds
+                : Set.of();
     }
 
     public void onMetadataChanged() {
@@ -50,12 +100,14 @@ public final class PurgeRules {
             TableMetadata current = metadata.getTable(previous.id());
             if (current == null) {
                 floorsByTableId.remove(previous.id());
+                replayFloorsByTableId.remove(previous.id());
             } else if (current.gracePolicy().graceMicros()
                     < previous.gracePolicy().graceMicros()) {
                 fenceNanos = context.getNowNanos();
             }
         }
         appliedMetadata = metadata;
+        batchTableIds = findBatchTableIds(metadata);
     }
 
     /** Returns the highest HLC time of a write that this shard may have admitted under a longer grace period. */
@@ -67,23 +119,67 @@ public final class PurgeRules {
         return floorsByTableId.get(tableId);
     }
 
+    /** Returns the timestamp at or below which even a replay must be refused, because a deletion may have been purged. */
+    public long getReplayFloor(int tableId) {
+        return replayFloorsByTableId.get(tableId);
+    }
+
+    public void raiseReplayFloor(int tableId, long timestamp) {
+        if (timestamp > getReplayFloor(tableId)) {
+            replayFloorsByTableId.put(tableId, timestamp);
+        }
+    }
+
+    /** Has no effect if the latest release has the same horizons. */
+    public void addRelease(PurgeRelease release) {
+        if (!releases.isEmpty() && releases.getFirst().horizonsByTableId().equals(release.horizonsByTableId())) {
+            return;
+        }
+        releases.addFirst(release);
+        if (releases.size() > MAX_RELEASE_COUNT) {
+            releases.removeLast();
+        }
+        raiseTimestampFloors(lastClosedTimestamp);
+    }
+
     public List<TimestampFloor> getTimestampFloors() {
         return appliedMetadata.getStoredTables().stream()
-                .map(definition -> new TimestampFloor(definition.id(), getTimestampFloor(definition.id())))
+                .map(definition -> new TimestampFloor(
+                        definition.id(), getTimestampFloor(definition.id()), getReplayFloor(definition.id())))
                 .toList();
     }
 
     /** Applies stored floors, or those of the source of a snapshot, whose purges the new copy inherits. */
     public void applyTimestampFloors(List<TimestampFloor> floors) {
-        floors.forEach(floor -> raiseTimestampFloor(floor.tableId(), floor.timestamp()));
+        for (TimestampFloor floor : floors) {
+            raiseTimestampFloor(floor.tableId(), floor.timestamp());
+            raiseReplayFloor(floor.tableId(), floor.getReplayFloor());
+        }
     }
 
     /** Raises the floors to what may be purged at closed timestamp. */
     public void raiseTimestampFloors(long closedTimestamp) {
         lastClosedTimestamp = closedTimestamp;
+        Set<Integer> heldTableIds = getHeldTableIds();
         for (TableMetadata definition : appliedMetadata.getStoredTables()) {
-            raiseTimestampFloor(definition.id(), definition.gracePolicy().getPurgeHorizonMicros(closedTimestamp));
+            int tableId = definition.id();
+            long horizon = definition.gracePolicy().getPurgeHorizonMicros(closedTimestamp);
+            raiseTimestampFloor(tableId, horizon);
+            raiseReplayFloor(
+                    tableId,
+                    heldTableIds.contains(tableId)
+                            ? Math.min(horizon, findReleasedHorizon(releases, tableId, Long.MAX_VALUE))
+                            : horizon);
         }
+    }
+
+    private static long findReleasedHorizon(Iterable<PurgeRelease> releases, int tableId, long watermark) {
+        for (PurgeRelease release : releases) {
+            if (release.minWatermark() <= watermark) {
+                return release.horizonsByTableId().getOrDefault(tableId, RetentionPolicy.NONE);
+            }
+        }
+        return RetentionPolicy.NONE;
     }
 
     private void raiseTimestampFloor(int tableId, long timestamp) {
@@ -113,6 +209,8 @@ public final class PurgeRules {
         return new Policy(
                 appliedMetadata,
                 watermarksByKeyspaceId,
+                getHeldTableIds(),
+                List.copyOf(releases),
                 Math.min(lastClosedTimestamp, wallMicros),
                 hasIncompleteRanges);
     }
@@ -129,6 +227,8 @@ public final class PurgeRules {
     private record Policy(
             ClusterMetadata metadata,
             Map<Integer, KeyspaceWatermarks> watermarksByKeyspaceId,
+            Set<Integer> heldTableIds,
+            List<PurgeRelease> releases,
             long nowMicros,
             boolean hasIncompleteRanges)
             implements RetentionPolicy {
@@ -162,9 +262,14 @@ public final class PurgeRules {
             TableMetadata definition = metadata.getTable(tableId);
             KeyspaceWatermarks watermarks =
                     definition == null ? null : watermarksByKeyspaceId.get(definition.keyspaceId());
-            return definition == null || watermarks == null
-                    ? NONE
-                    : definition.gracePolicy().getPurgeHorizonMicros(watermarks.purgeable()[range]);
+            if (definition == null || watermarks == null) {
+                return NONE;
+            }
+            long watermark = watermarks.purgeable()[range];
+            long horizon = definition.gracePolicy().getPurgeHorizonMicros(watermark);
+            return heldTableIds.contains(tableId)
+                    ? Math.min(horizon, findReleasedHorizon(releases, tableId, watermark))
+                    : horizon;
         }
     }
 }

@@ -228,6 +228,14 @@ public abstract class CoordinatedRequest<T> {
         }
     }
 
+    /** Records no latency, since no replica has worked. */
+    protected final void succeedUnsent(T result) {
+        RequestCallback<T> recipient = finish();
+        if (recipient != null) {
+            recipient.onSuccess(result);
+        }
+    }
+
     /** Ends the request, unless its last attempt has failed only because of a promoted replica. */
     public final void fail(RequestFailure failure) {
         Attempt attempt = lastAttempt;

@@ -4,6 +4,7 @@ import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.time.RequestTime;
 import dev.tutti.cluster.time.TimeService;
+import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
@@ -33,12 +34,20 @@ public final class BatchCoordinator {
 
     final CoordinatorContext context;
     final DataService data;
+    final BatchWriter writer;
+    final BatchAdmission admission;
     long loggedCount;
 
-    /** @param data routes to all shards */
-    public BatchCoordinator(CoordinatorContext context, DataService data) {
+    /** Whether the replay floors of this shard are at least those that any member had after the upgrade. */
+    boolean hasClusterFloors;
+
+    /** @param data routes to all shards, as does writer */
+    public BatchCoordinator(
+            CoordinatorContext context, DataService data, BatchWriter writer, long maxClockOffsetMicros) {
         this.context = context;
         this.data = data;
+        this.writer = writer;
+        admission = new BatchAdmission(context.shard, context.timeoutNanos, maxClockOffsetMicros);
     }
 
     /** See {@link DataService#writeBatch}. */
@@ -58,8 +67,8 @@ public final class BatchCoordinator {
             boolean hasExpiry = batch.mutations().stream().anyMatch(Mutation::hasExpiringAtom);
             var entry =
                     BatchEntry.create(batch, getMetadata(), context.shard.loop().getRandom());
-            new BatchExecution(this, entry, consistency, callback)
-                    .startAsCoordinator(time, hasExpiry ? ClockDependency.VALUE : clockDependency, batch.logListener());
+            new CoordinatedBatch(this, entry, consistency, callback)
+                    .start(time, hasExpiry ? ClockDependency.VALUE : clockDependency, batch.logListener());
         };
         if (batch.confirmsSchema()) {
             confirmSchema(batch, time, log, callback);
@@ -109,6 +118,14 @@ public final class BatchCoordinator {
 
     ClusterMetadata getMetadata() {
         return context.shard.metadata().refresh();
+    }
+
+    boolean hasUnlimitedReplays() {
+        return getMetadata().isEnabled(ClusterFeature.UNLIMITED_BATCH_REPLAYS);
+    }
+
+    long getClusterMicros() {
+        return getTimeService().getClusterClock().getMicros();
     }
 
     TimeService getTimeService() {

@@ -30,14 +30,15 @@ public final class BatchExporter {
     private static final long MAX_PAGE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** @param lastKey the key in the log after which the next page begins, or null if none remains */
-    public record Page(List<Mutation> mutations, @Nullable PartitionKey lastKey) {}
+    public record Page(
+            List<List<Mutation>> batches, @Nullable PartitionKey lastKey) {}
 
     private final BatchCoordinator coordinator;
     private final int logTableId;
     private final long minExpirySeconds;
     private final FinishedEntryDeleter deleter;
     private final long startNanos;
-    private final List<Mutation> mutations = new ArrayList<>();
+    private final List<List<Mutation>> batches = new ArrayList<>();
     private final Queue<ListedPartition> listedEntries = new ArrayDeque<>();
     private @Nullable RangeScanCommand nextScan;
     private @Nullable PartitionKey lastKey;
@@ -77,7 +78,7 @@ public final class BatchExporter {
                                                 || (byteCount < TARGET_PAGE_BYTES
                                                         && shard.getMonotonicNanos() - startNanos < MAX_PAGE_NANOS))))
                 .thenCompose(_ -> deleter.deleteEntries())
-                .thenApply(_ -> new Page(mutations, isExhausted() ? null : lastKey));
+                .thenApply(_ -> new Page(batches, isExhausted() ? null : lastKey));
     }
 
     private boolean isExhausted() {
@@ -113,12 +114,10 @@ public final class BatchExporter {
                             .map(reader::readEntry)
                             .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
                 })
-                .thenAccept(entry -> entry.map(BatchEntry::mutations)
-                        .orElse(List.of())
-                        .forEach(mutation -> {
-                            mutations.add(mutation);
-                            byteCount += mutation.key().bytes().length + mutation.rows().length;
-                        }));
+                .thenAccept(entry -> entry.map(BatchEntry::mutations).ifPresent(mutations -> {
+                    batches.add(mutations);
+                    mutations.forEach(mutation -> byteCount += mutation.key().bytes().length + mutation.rows().length);
+                }));
     }
 
     private ConsistencyLevel findConsistency(PartitionKey logKey) {

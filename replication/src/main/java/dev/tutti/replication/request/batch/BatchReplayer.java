@@ -11,23 +11,17 @@ import dev.tutti.core.memory.MemoryPool;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.replication.ShardContext;
 import dev.tutti.replication.request.BatchStatistics;
-import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.RequestException;
 import dev.tutti.replication.request.RequestFuture;
 import dev.tutti.replication.request.WriteAcknowledgement;
+import dev.tutti.replication.request.batch.OpenEntries.OpenEntry;
 import dev.tutti.replication.request.scan.InternalTableScanner;
 import dev.tutti.storage.ReadCallback;
 import dev.tutti.storage.StorageException;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.SequencedMap;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,20 +38,13 @@ public final class BatchReplayer implements InternalTableScanner.Listener {
     /** A replay holds the entry as it was read, as mutations, encoded again, and as rows. */
     private static final long ENTRY_COPY_COUNT = 4;
 
-    private static final class OpenEntry {
-        long sinceNanos;
-        long timestamp = Long.MIN_VALUE;
-        boolean wasAttempted;
-    }
+    private static final int OPEN_ENTRIES_PER_IN_FLIGHT_REQUEST = 2;
 
     private final BatchCoordinator coordinator;
     private final ShardContext shard;
     private final long timeoutNanos;
 
-    /** Ascending by sinceNanos. */
-    private final SequencedMap<PartitionKey, OpenEntry> openEntries = new LinkedHashMap<>();
-
-    private final Set<PartitionKey> inFlightKeys = new HashSet<>();
+    private final OpenEntries openEntries;
     private final Map<PartitionKey, Long> expirySecondsByAbandonedKey = new HashMap<>();
     private final ReplayLimit limit = new ReplayLimit();
     private long replayedCount;
@@ -67,6 +54,8 @@ public final class BatchReplayer implements InternalTableScanner.Listener {
         this.coordinator = coordinator;
         shard = coordinator.context.shard;
         timeoutNanos = coordinator.context.timeoutNanos;
+        openEntries =
+                new OpenEntries(OPEN_ENTRIES_PER_IN_FLIGHT_REQUEST * coordinator.context.settings.maxInFlightCount());
     }
 
     public void start() {
@@ -81,27 +70,25 @@ public final class BatchReplayer implements InternalTableScanner.Listener {
                 .entrySet()
                 .removeIf(entry -> entry.getValue() <= nowSeconds || findReplicaIndex(entry.getKey()) < 0);
         return new BatchStatistics(
-                coordinator.loggedCount,
-                replayedCount,
-                (int) openEntries.values().stream()
-                        .filter(entry -> entry.wasAttempted)
-                        .count(),
-                expirySecondsByAbandonedKey.size());
+                coordinator.loggedCount, replayedCount, openEntries.countOverdue(), expirySecondsByAbandonedKey.size());
     }
 
+    /** Returns a lower bound of the timestamps of the unfinished entries that writes and scans have shown. */
+    long findMinOpenTimestamp() {
+        return openEntries.findMinTimestamp();
+    }
+
+    /** A write of the entry postpones its replay, since the writer is finishing the batch. */
     private void recordWrite(Mutation mutation) {
         PartitionKey key = mutation.key();
         long timestamp = mutation.computeTimes().minTimestamp();
         if (isUnfinished(BatchRows.findHeader(mutation.rows(), 0))) {
-            recordOpenPartition(key, timestamp);
+            openEntries.recordWrite(key, timestamp, shard.getMonotonicNanos());
             return;
         }
-        // A mark can outrank an abandonment, and the batch is then finished after all.
+        // Another replay may have finished an abandoned batch.
         expirySecondsByAbandonedKey.remove(key);
-        OpenEntry entry = openEntries.get(key);
-        if (entry != null && entry.timestamp <= timestamp) {
-            openEntries.remove(key);
-        }
+        openEntries.removeUpTo(key, timestamp);
     }
 
     @Override
@@ -114,35 +101,34 @@ public final class BatchReplayer implements InternalTableScanner.Listener {
         return header != null && header.state() != BatchState.FINISHED;
     }
 
-    /** A write of the entry postpones its replay, since the writer is finishing the batch. */
     @Override
     public void recordOpenPartition(PartitionKey key, long timestamp) {
-        OpenEntry entry = openEntries.get(key);
-        if (entry == null || timestamp > entry.timestamp) {
-            entry = entry == null ? new OpenEntry() : entry;
-            entry.timestamp = timestamp;
-            postponeReplay(key, entry);
-        }
+        openEntries.recordScanned(key, timestamp, shard.getMonotonicNanos());
     }
 
-    private void postponeReplay(PartitionKey key, OpenEntry entry) {
-        entry.sinceNanos = shard.getMonotonicNanos();
-        openEntries.putLast(key, entry);
+    @Override
+    public boolean needsScan() {
+        return openEntries.hasDroppedEntries();
+    }
+
+    @Override
+    public void beginScan() {
+        openEntries.beginScan();
+    }
+
+    @Override
+    public void completeScan() {
+        openEntries.completeScan();
     }
 
     /** Each replica waits half a timeout longer than the one before it, so that normally only one replays. */
     private void startDueReplays() {
-        long nowNanos = shard.getMonotonicNanos();
-        List<PartitionKey> dueKeys = openEntries.entrySet().stream()
-                .takeWhile(entry -> nowNanos - entry.getValue().sinceNanos >= timeoutNanos)
-                .filter(entry -> !inFlightKeys.contains(entry.getKey())
-                        && nowNanos - entry.getValue().sinceNanos
-                                >= timeoutNanos + findReplicaIndex(entry.getKey()) * timeoutNanos / 2)
-                .map(Map.Entry::getKey)
-                .limit(Math.max(0, limit.getCount() - inFlightKeys.size()))
-                .toList();
-        inFlightKeys.addAll(dueKeys);
-        dueKeys.forEach(this::startReplay);
+        openEntries
+                .startDueEntries(
+                        limit.getCount(),
+                        shard.getMonotonicNanos() - timeoutNanos,
+                        key -> findReplicaIndex(key) * timeoutNanos / 2)
+                .forEach(this::startReplay);
     }
 
     /** Returns a negative number unless this node is a replica of key. */
@@ -158,8 +144,8 @@ public final class BatchReplayer implements InternalTableScanner.Listener {
                         shard.cluster().getLocalNodeId());
     }
 
-    private void startReplay(PartitionKey key) {
-        OpenEntry entry = Objects.requireNonNull(openEntries.get(key));
+    private void startReplay(OpenEntry entry) {
+        PartitionKey key = entry.key;
         long timestamp = entry.timestamp;
         int startLimit = limit.getCount();
         CompletableFuture<Boolean> needsReplay =
@@ -168,13 +154,13 @@ public final class BatchReplayer implements InternalTableScanner.Listener {
                 .requireSuccess(needsReplay
                         .thenCompose(isNeeded -> {
                             entry.wasAttempted |= isNeeded;
-                            if (!isNeeded && entry.timestamp == timestamp) {
-                                openEntries.remove(key, entry);
+                            if (!isNeeded) {
+                                openEntries.removeUpTo(key, timestamp);
                             }
-                            return isNeeded ? replay(key) : CompletableFuture.completedFuture(null);
+                            return isNeeded ? replay(entry) : CompletableFuture.completedFuture(null);
                         })
                         .exceptionallyCompose(failure -> handleFailure(key, startLimit, Futures.unwrap(failure)))
-                        .thenRunAsync(() -> finishReplay(key), shard.loop()));
+                        .thenRunAsync(() -> finishReplay(entry), shard.loop()));
     }
 
     private CompletableFuture<Void> handleFailure(PartitionKey key, int startLimit, Throwable failure) {
@@ -187,13 +173,9 @@ public final class BatchReplayer implements InternalTableScanner.Listener {
                 : CompletableFuture.failedFuture(failure);
     }
 
-    private void finishReplay(PartitionKey key) {
-        inFlightKeys.remove(key);
-        OpenEntry entry = openEntries.get(key);
-        if (entry != null) {
-            postponeReplay(key, entry);
-        }
-        if (inFlightKeys.size() <= limit.getCount() / 2 && !isCheckQueued) {
+    private void finishReplay(OpenEntry entry) {
+        openEntries.finishAttempt(entry, shard.getMonotonicNanos());
+        if (openEntries.getInFlightCount() <= limit.getCount() / 2 && !isCheckQueued) {
             isCheckQueued = true;
             shard.loop().executeBackground("replay batches", () -> {
                 isCheckQueued = false;
@@ -224,30 +206,29 @@ public final class BatchReplayer implements InternalTableScanner.Listener {
         return needsReplay;
     }
 
-    /** This replica may have missed the deletion of the entry, or its start, so a majority decides. */
-    private CompletableFuture<Void> replay(PartitionKey key) {
-        var reader = new BatchReader(coordinator, key, ConsistencyLevel.findMajority(coordinator.getMetadata(), key));
-        long readStartNanos = shard.getMonotonicNanos();
-        return reader.readHeader()
-                .thenCompose(found -> found.filter(header -> header.state().needsReplay())
-                        .map(header -> shard.loop()
+    /** This replica may have missed the deletion of the entry, so a majority decides. */
+    private CompletableFuture<Void> replay(OpenEntry open) {
+        var lease = new ReplayLease(coordinator, open.key);
+        BatchReader reader = lease.createReader();
+        return lease.readOpenHeader(reader)
+                .thenCompose(found -> found.map(header -> shard.loop()
                                 .getMemory()
                                 .callReserved(
                                         MemoryPool.BACKGROUND,
                                         ENTRY_COPY_COUNT * header.byteCount(),
                                         () -> reader.readEntry(header)
-                                                .thenCompose(entry -> execute(entry, header, readStartNanos))))
+                                                .thenCompose(entry -> execute(entry, header, lease, open.progress))))
                         .orElseGet(() -> CompletableFuture.completedFuture(null)));
     }
 
-    private CompletableFuture<Void> execute(Optional<BatchEntry> entry, BatchRows.Header header, long readStartNanos) {
+    private CompletableFuture<Void> execute(
+            Optional<BatchEntry> entry, BatchRows.Header header, ReplayLease lease, BatchReplay.Progress progress) {
         if (entry.isEmpty()
                 || entry.get().plannedEpoch() > coordinator.getMetadata().getEpoch()) {
             return CompletableFuture.completedFuture(null);
         }
-        return RequestFuture.<WriteAcknowledgement>startRequest(
-                        callback -> new BatchExecution(coordinator, entry.get(), ConsistencyLevel.ONE, callback)
-                                .startAsReplica(header, readStartNanos))
+        return RequestFuture.<WriteAcknowledgement>startRequest(callback ->
+                        new BatchReplay(coordinator, entry.get(), header, lease, progress, callback).start())
                 .thenRun(() -> replayedCount++);
     }
 }

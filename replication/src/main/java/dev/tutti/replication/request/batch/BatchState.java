@@ -2,17 +2,20 @@ package dev.tutti.replication.request.batch;
 
 /** The state of a {@link BatchEntry}. The ordinal is stored.  */
 enum BatchState {
-    /** The coordinator may have sent mutations. It has sent none unless a QUORUM had the entry. */
+    /** Like {@link #OPEN}, but logged under protocol version 5, whose purging ignores entries. */
     LOGGED,
-    /** A replay may have sent mutations, so the batch is replayed at any age. */
+    /** Was {@link #LOGGED}. A node of protocol version 5 replays it at any age, and not only within half a grace period. */
     STARTED,
-    /** The batch became too old for a replay, and may be partial. The entry expires. */
+    /** The batch may be partial, because a table had purged past its timestamp. The entry expires. */
     ABANDONED,
 
     /** Every mutation has a majority, and a snapshot needs the entry. It expires. */
-    FINISHED;
+    FINISHED,
+
+    /** Mutations may have been sent, but none unless a QUORUM had the entry. No table purges past their timestamps. */
+    OPEN;
 
     boolean needsReplay() {
-        return this == LOGGED || this == STARTED;
+        return this == OPEN || this == LOGGED || this == STARTED;
     }
 }

@@ -27,14 +27,16 @@ import dev.tutti.replication.request.WriteAcknowledgement;
 import dev.tutti.replication.request.attempt.AdmissionQueue;
 import dev.tutti.replication.request.attempt.CoordinatorContext;
 import dev.tutti.replication.request.batch.BatchCoordinator;
+import dev.tutti.replication.request.batch.BatchWriter;
 import dev.tutti.replication.request.clock.ExpiryGuard;
+import dev.tutti.replication.request.write.BatchWriteMode;
 import dev.tutti.replication.scheduler.RequestPacer;
 import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** Takes each request from the loop that received it to the coordinator of the shard that owns its range, and back. */
-public final class ShardRouter implements DataService {
+public final class ShardRouter implements DataService, BatchWriter {
     private record Link(Coordinator coordinator, Executor outbound, Executor inbound) {}
 
     private static final RequestFailure UNCONFIRMED_CLOCK = new RequestFailure.NotCoordinating(
@@ -68,7 +70,8 @@ public final class ShardRouter implements DataService {
                         new BatchingExecutor(homeLoop, owner.context().shard.loop()),
                         new BatchingExecutor(owner.context().shard.loop(), homeLoop)))
                 .toArray(Link[]::new);
-        batches = new BatchCoordinator(home, this);
+        batches = new BatchCoordinator(
+                home, this, this, coordinators.get(homeShard).writes().maxClockOffsetMicros);
     }
 
     public BatchCoordinator getBatches() {
@@ -104,6 +107,26 @@ public final class ShardRouter implements DataService {
             ConsistencyLevel consistency,
             RequestCallback<WriteAcknowledgement> callback) {
         batches.write(batch, time, clockDependency, consistency, callback);
+    }
+
+    @Override
+    public void writeForBatch(
+            Mutation mutation,
+            RequestTime time,
+            ClockDependency clockDependency,
+            ConsistencyLevel consistency,
+            BatchWriteMode mode,
+            RequestCallback<WriteAcknowledgement> callback) {
+        int shard = getShard(mutation.key());
+        Link link = links[shard];
+        if (shard == homeShard) {
+            link.coordinator.writes().writeForBatch(mutation, time, clockDependency, consistency, mode, callback);
+        } else {
+            var answer = new ReturningCallback<>(link.inbound, callback);
+            link.outbound.execute(() -> link.coordinator
+                    .writes()
+                    .writeForBatch(mutation, time, clockDependency, consistency, mode, answer));
+        }
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.tutti.replication.request.scan;
 
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.InternalTable;
+import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.data.AtomCursor;
 import dev.tutti.core.data.PartitionKey;
@@ -9,6 +10,8 @@ import dev.tutti.core.memory.MemoryPool;
 import dev.tutti.core.runtime.BackgroundScheduler.JobKind;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.replication.ShardContext;
+import dev.tutti.replication.convergence.Convergence;
+import dev.tutti.replication.convergence.state.RangeReplica;
 import dev.tutti.replication.transfer.TransferMemory;
 import dev.tutti.storage.PartitionScanner;
 import dev.tutti.storage.ScanRequest;
@@ -42,6 +45,16 @@ public final class InternalTableScanner {
 
         /** @param timestamp the highest of the partition's open atoms */
         void recordOpenPartition(PartitionKey key, long timestamp);
+
+        /** Returns whether the listener has dropped partitions for lack of memory. */
+        default boolean needsScan() {
+            return false;
+        }
+
+        default void beginScan() {}
+
+        /** Is not called for a scan that has failed. */
+        default void completeScan() {}
     }
 
     private final ShardContext shard;
@@ -49,6 +62,7 @@ public final class InternalTableScanner {
     private boolean isScanning;
     private long scannedEpoch = -1;
     private long scannedImportCount;
+    private long scannedWatermark;
     private long nextScanNanos;
 
     public InternalTableScanner(ShardContext shard, Map<InternalTable, Listener> listenersByKind) {
@@ -60,11 +74,40 @@ public final class InternalTableScanner {
     public void start(long checkIntervalNanos) {
         shard.loop().scheduleRepeatedly(checkIntervalNanos, () -> {
             if (!isScanning
-                    && (scannedEpoch != shard.metadata().get().getEpoch() || scannedImportCount != getImportCount())
+                    && (scannedEpoch != shard.metadata().get().getEpoch()
+                            || scannedImportCount != getImportCount()
+                            || listenersByKind.values().stream().anyMatch(Listener::needsScan))
                     && shard.getMonotonicNanos() - nextScanNanos >= 0) {
                 scanTables();
             }
         });
+    }
+
+    /**
+     * Returns an HLC time such that the listeners have been given every open atom up to it that any replica has admitted, in
+     * the ranges of which this shard is a current replica.
+     */
+    public long getCoveredHlcTime() {
+        if (scannedEpoch != shard.metadata().get().getEpoch()) {
+            return Convergence.NO_WATERMARK;
+        }
+        return scannedImportCount == getImportCount() ? findMinWatermark() : scannedWatermark;
+    }
+
+    /** Returns {@link Long#MAX_VALUE} if this shard is no current replica. */
+    private long findMinWatermark() {
+        long minWatermark = Long.MAX_VALUE;
+        for (KeyspaceMetadata keyspace : shard.metadata().get().getKeyspaces()) {
+            for (RangeReplica replica : shard.eligibility().listReplicas(keyspace.id())) {
+                if (keyspace.replicaSets()
+                        .get(replica.range)
+                        .isCurrent(shard.cluster().getLocalNodeId())) {
+                    minWatermark =
+                            Math.min(minWatermark, shard.convergence().getRangeWatermark(keyspace.id(), replica.range));
+                }
+            }
+        }
+        return minWatermark;
     }
 
     private long getImportCount() {
@@ -85,7 +128,9 @@ public final class InternalTableScanner {
         ranges.set(0, metadata.getRangeCount());
         var request = new ScanRequest(tableIds, ranges, ScanRequest.ALL_HLC_TIMES, null);
         isScanning = true;
+        listenersByKind.values().forEach(Listener::beginScan);
         long importCount = getImportCount();
+        long watermark = findMinWatermark();
         long startNanos = shard.getMonotonicNanos();
         long byteCount = TransferMemory.computeScanReservation(shard.transferStore(), request, 0);
         var _ = shard.loop()
@@ -96,6 +141,8 @@ public final class InternalTableScanner {
                     if (failure == null) {
                         scannedEpoch = metadata.getEpoch();
                         scannedImportCount = importCount;
+                        scannedWatermark = watermark;
+                        listenersByKind.values().forEach(Listener::completeScan);
                     }
                     long nowNanos = shard.getMonotonicNanos();
                     nextScanNanos = nowNanos

@@ -15,7 +15,8 @@ import dev.tutti.replication.request.routing.Route;
  * Sends a mutation with an HLC time to all live replicas. It outlives its request to leave hints for those that miss
  * it.
  */
-sealed class WriteAttempt extends Attempt permits ClockCheckedWriteAttempt, LocalFirstWriteRequest.TrackedAttempt {
+sealed class WriteAttempt extends Attempt
+        permits BatchWriteRequest.ReplayAttempt, ClockCheckedWriteAttempt, LocalFirstWriteRequest.TrackedAttempt {
     private static final int LATE_HEDGE_DELAYS = 2;
 
     final WriteRequest write;
@@ -50,7 +51,7 @@ sealed class WriteAttempt extends Attempt permits ClockCheckedWriteAttempt, Loca
     /** Returns false if the replica is unreachable. */
     boolean trySend(int slot) {
         if (slot == route.localSlot) {
-            context.replica.write(route.fence, mutation, times, this);
+            context.replica.write(route.fence, mutation, times, write.isReplay(), this);
             return true;
         }
         writeRequest(beginMessage(slot));

@@ -13,11 +13,14 @@ import dev.tutti.replication.request.WriteAcknowledgement;
 import dev.tutti.replication.request.attempt.AdmissionQueue;
 import dev.tutti.replication.request.attempt.CoordinatorContext;
 import dev.tutti.replication.request.clock.HybridLogicalClock;
+import java.util.function.Consumer;
 
 /** Starts one shard's writes, and bounds the memory that they hold. Confined to the shard's event loop. */
 public final class WriteCoordinator {
     /** Below this size, the limit on requests in flight is the tighter one. */
     private static final int MIN_QUEUED_WRITE_BYTES = 2 << 10;
+
+    public final long maxClockOffsetMicros;
 
     final CoordinatorContext context;
     final HintService hints;
@@ -30,6 +33,7 @@ public final class WriteCoordinator {
     public WriteCoordinator(CoordinatorContext context, HintService hints, long maxClockOffsetMicros) {
         this.context = context;
         this.hints = hints;
+        this.maxClockOffsetMicros = maxClockOffsetMicros;
         settings = context.settings;
         hybridLogicalClock = new HybridLogicalClock(
                 context.shard.cluster().getTimeService().getClusterClock(), maxClockOffsetMicros);
@@ -48,20 +52,48 @@ public final class WriteCoordinator {
             RequestCallback<WriteAcknowledgement> callback) {
 
         long wallOriginMicros = context.pauseGuard.toWallOriginMicros(time);
-        long heldBytes = inFlightBytes + largeWrites.getWaitingWeight();
         if (mutation.rows().length < MIN_QUEUED_WRITE_BYTES) {
             // Their count bounds small writes, so that large ones cannot displace them.
             new WriteRequest(this, mutation, clockDependency, wallOriginMicros, consistency, callback).start();
-        } else if (heldBytes >= settings.maxInFlightBytes()) {
-            callback.onFailure(new RequestFailure.Overloaded("the coordinator has " + heldBytes
-                    + " bytes of writes in flight, and its limit is " + settings.maxInFlightBytes()));
         } else {
-            largeWrites.add(
-                    mutation.rows().length,
+            queueLargeWrite(
+                    mutation,
                     callback,
                     queuedCallback -> new WriteRequest(
                                     this, mutation, clockDependency, wallOriginMicros, consistency, queuedCallback)
                             .start());
+        }
+    }
+
+    /** Like {@link #write}, for the entry or a mutation of a logged batch. */
+    public void writeForBatch(
+            Mutation mutation,
+            RequestTime time,
+            ClockDependency clockDependency,
+            ConsistencyLevel consistency,
+            BatchWriteMode mode,
+            RequestCallback<WriteAcknowledgement> callback) {
+        long wallOriginMicros = context.pauseGuard.toWallOriginMicros(time);
+        Consumer<RequestCallback<WriteAcknowledgement>> starter = answer -> new BatchWriteRequest(
+                        this, mutation, clockDependency, wallOriginMicros, consistency, mode, answer)
+                .start();
+        if (mode.isDryRun() || mutation.rows().length < MIN_QUEUED_WRITE_BYTES) {
+            starter.accept(callback);
+        } else {
+            queueLargeWrite(mutation, callback, starter);
+        }
+    }
+
+    private void queueLargeWrite(
+            Mutation mutation,
+            RequestCallback<WriteAcknowledgement> callback,
+            Consumer<RequestCallback<WriteAcknowledgement>> starter) {
+        long heldBytes = inFlightBytes + largeWrites.getWaitingWeight();
+        if (heldBytes >= settings.maxInFlightBytes()) {
+            callback.onFailure(new RequestFailure.Overloaded("the coordinator has " + heldBytes
+                    + " bytes of writes in flight, and its limit is " + settings.maxInFlightBytes()));
+        } else {
+            largeWrites.add(mutation.rows().length, callback, starter);
         }
     }
 

@@ -17,7 +17,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Assigns an HLC time to a mutation and checks it against the grace period. Each attempt gets a new HLC time. */
-sealed class WriteRequest extends CoordinatedRequest<WriteAcknowledgement> permits LocalFirstWriteRequest {
+sealed class WriteRequest extends CoordinatedRequest<WriteAcknowledgement>
+        permits BatchWriteRequest, LocalFirstWriteRequest {
     final WriteCoordinator writes;
 
     private final Mutation mutation;
@@ -62,12 +63,18 @@ sealed class WriteRequest extends CoordinatedRequest<WriteAcknowledgement> permi
                     + ". Deletes, DROP and TRUNCATE still work");
             return refuseOrAwaitDemotion(route, aliveMask & ~fullMask, refusal);
         }
+        return startAvailableAttempt(table, route, aliveMask, nowNanos);
+    }
+
+    /** Continues {@link #startAttempt} once enough replicas are alive, ready and have space. */
+    @Nullable
+    RequestFailure startAvailableAttempt(TableMetadata table, Route route, int aliveMask, long nowNanos) {
         long hlcTime = writes.hybridLogicalClock.generateHlcTime();
         // Storage and hints may still hold the rows of an earlier attempt.
         Mutation timedMutation =
                 wasSent ? new Mutation(mutation.key(), mutation.rows().clone()) : mutation;
         Mutation.Times times = timedMutation.assignHlcTime(hlcTime);
-        if (table.gracePolicy().isBackdated(times.minTimestamp(), hlcTime)) {
+        if (table.gracePolicy().isBackdated(times.minTimestamp(), hlcTime) && !isReplay()) {
             return new RequestFailure.Invalid(
                     "timestamp " + times.minTimestamp() + " is older than the grace period of table " + table.name()
                             + ". " + table.gracePolicy().explainRefusal(hlcTime));
@@ -118,6 +125,11 @@ sealed class WriteRequest extends CoordinatedRequest<WriteAcknowledgement> permi
             return true;
         }
         return needsCurrentTime && context.pauseGuard.isCutOff();
+    }
+
+    /** See {@link BatchWriteMode#isReplay}. */
+    boolean isReplay() {
+        return false;
     }
 
     long getWallOriginMicros() {

@@ -9,7 +9,9 @@ import dev.tutti.replication.convergence.state.RangeReplica;
 import dev.tutti.storage.RetentionPolicy;
 import dev.tutti.testkit.simulation.Simulation;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class PurgeRulesTest {
@@ -20,6 +22,24 @@ class PurgeRulesTest {
     private final TestShard shard = new TestShard(simulation, 1, StartKind.FOUNDED);
     private final RangeReplica replica = shard.getReplica(RANGE);
     private final int tableId = shard.getTable().id();
+
+    @BeforeEach
+    void releaseAllTimestamps() {
+        shard.purgeRules.addRelease(new PurgeRelease(0, Map.of(tableId, Long.MAX_VALUE)));
+    }
+
+    @Test
+    void usesAReleaseOnlyOnceTheWatermarkHasReachedIt() {
+        long watermark = advanceWatermark();
+        long releasedHorizon = watermark - 2 * GRACE_MICROS;
+        shard.purgeRules.addRelease(new PurgeRelease(watermark, Map.of(tableId, releasedHorizon)));
+        shard.purgeRules.addRelease(new PurgeRelease(watermark + 1, Map.of(tableId, releasedHorizon + 1)));
+        assertThat(getHorizon()).isEqualTo(releasedHorizon);
+
+        advanceWatermark();
+
+        assertThat(getHorizon()).isEqualTo(releasedHorizon + 1);
+    }
 
     @Test
     void purgesUpToDurableWatermarkMinusGracePeriod() {

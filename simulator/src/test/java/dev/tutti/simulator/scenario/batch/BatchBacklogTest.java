@@ -16,6 +16,7 @@ import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.storage.StorageSettings;
 import dev.tutti.testkit.simulation.SimulatedNetwork.Message;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -58,6 +59,26 @@ class BatchBacklogTest {
         batches.simulation.runFor(Duration.ofSeconds(15));
 
         assertThat(batches.readValues(FIRST_TABLE)).containsExactly(1);
+    }
+
+    /** Every attempt loses some write, since each peer accepts fewer in a second than the batch has. */
+    @Test
+    void finishesALargeBatchWhoseEveryReplayFails() {
+        var batches = new BatchScenario();
+        int partitionCount = 600;
+        var writeCountsBySecond = new HashMap<Long, Integer>();
+        batches.drop(batches.isWriteTo(SECOND_TABLE)
+                .and(_ -> writeCountsBySecond.merge(batches.scenario.getTimestamp() / 1_000_000, 1, Integer::sum) > 400)
+                .or(BatchScenario::isRepair));
+        String keys =
+                IntStream.range(0, partitionCount).mapToObj(Integer::toString).collect(Collectors.joining(", "));
+        var _ = batches.start(
+                QUORUM, "BEGIN BATCH UPDATE " + SECOND_TABLE + " SET v = 1 WHERE k IN (" + keys + ") APPLY BATCH");
+
+        batches.simulation.runFor(Duration.ofSeconds(30));
+
+        assertThat(BatchWorkload.findOpenEntry(batches.cluster)).isEmpty();
+        assertThat(batches.execute("SELECT k FROM " + SECOND_TABLE)).hasSize(partitionCount);
     }
 
     private static void startBatches(BatchScenario batches) {

@@ -6,6 +6,7 @@ import dev.tutti.cluster.metadata.InternalTable;
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.runtime.MessageType;
+import dev.tutti.replication.DataNode;
 import dev.tutti.replication.replica.Fence;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.simulator.batch.BatchWorkload;
@@ -29,6 +30,8 @@ final class BatchScenario {
     static final String FIRST_TABLE = "music.first";
     static final String SECOND_TABLE = "music.second";
     static final int LONG_GRACE_SECONDS = 3_600;
+
+    private static final int COMPACTION_INTERVAL_SECONDS = 5;
 
     final Scenario scenario;
     final Simulation simulation;
@@ -76,26 +79,25 @@ final class BatchScenario {
 
     /** Matches the writes to a table of the user. */
     Predicate<Message> isWriteTo(String table) {
-        String[] names = table.split("\\.", 2);
-        int tableId = Objects.requireNonNull(cluster.getLatestMetadata().getTable(names[0], names[1]))
-                .id();
-        return message -> message.type() == MessageType.WRITE_REQUEST && readTableId(message) == tableId;
+        int tableId = getTableId(table);
+        return message ->
+                message.type() == MessageType.WRITE_REQUEST && readKey(message).tableId() == tableId;
     }
 
     static boolean isLogWrite(Message message) {
         return message.type() == MessageType.WRITE_REQUEST
-                && InternalTable.findKind(readTableId(message)) == InternalTable.BATCH_LOG;
+                && InternalTable.findKind(readKey(message).tableId()) == InternalTable.BATCH_LOG;
     }
 
     static boolean isRepair(Message message) {
         return message.getRpcMethod().startsWith("round");
     }
 
-    private static int readTableId(Message message) {
+    static PartitionKey readKey(Message message) {
         var input = new ByteReader(message.payload());
         input.skip(Long.BYTES + 1);
         var _ = Fence.readFrom(input);
-        return PartitionKey.readFrom(input).tableId();
+        return PartitionKey.readFrom(input);
     }
 
     /** Replaces the filter of the messages that are lost. */
@@ -138,6 +140,34 @@ final class BatchScenario {
     void restartCoordinator() {
         scenario.restart(coordinator);
         scenario.converge();
+    }
+
+    /** Requires the batch of {@link #formatBatch} in both tables. */
+    void requireFinishedBatch() {
+        waitForReplays();
+        assertThat(readValues(FIRST_TABLE, SECOND_TABLE)).containsExactly(1, 1);
+        assertThat(BatchWorkload.countAbandonedBatches(cluster)).isZero();
+    }
+
+    /** Runs for the duration, and has the serving nodes purge what they may every few seconds. */
+    void compactFor(Duration duration) {
+        for (long seconds = 0; seconds < duration.toSeconds(); seconds += COMPACTION_INTERVAL_SECONDS) {
+            simulation.runFor(Duration.ofSeconds(COMPACTION_INTERVAL_SECONDS));
+            cluster.listNodes(SimulatedNode::isServing).forEach(scenario::compact);
+        }
+    }
+
+    /** Returns whether a file of the reader has atoms of the table, after a compaction. */
+    boolean isStored(String table) {
+        scenario.compact(reader);
+        return simulation.await(reader.call(DataNode::estimateTableSizes)).stream()
+                .anyMatch(sizes -> sizes.containsKey(getTableId(table)));
+    }
+
+    private int getTableId(String table) {
+        String[] names = table.split("\\.", 2);
+        return Objects.requireNonNull(cluster.getLatestMetadata().getTable(names[0], names[1]))
+                .id();
     }
 
     void requireAbandonedBatch() {

@@ -8,7 +8,9 @@ import static dev.tutti.simulator.scenario.batch.BatchScenario.SECOND_TABLE;
 import static dev.tutti.simulator.scenario.batch.BatchScenario.formatBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.InternalTable;
+import dev.tutti.core.data.Tokens;
 import dev.tutti.core.runtime.MessageType;
 import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.replication.DataNode;
@@ -23,9 +25,10 @@ import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.simulator.statement.CqlClient;
 import dev.tutti.simulator.statement.CqlResponse;
 import dev.tutti.simulator.statement.FrontEnds;
-import dev.tutti.testkit.junit.ExpectedFailure;
 import dev.tutti.testkit.simulation.SimulatedNetwork.Message;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -60,6 +63,35 @@ class LoggedBatchTest {
         batches.waitForReplays();
 
         assertThat(batches.readValues(FIRST_TABLE, SECOND_TABLE)).containsExactly(1, 1);
+    }
+
+    /** While the factor falls from seven to three, THREE is a majority of the future replicas only. */
+    @Test
+    void needsAMajorityOfTheCurrentReplicasWhileTheFactorFalls() {
+        var batches = new BatchScenario(new Scenario(1, 7, 7), BatchScenario.LONG_GRACE_SECONDS, false);
+        Predicate<Message> isTransfer =
+                message -> message.getRpcMethod().startsWith("pull.") || BatchScenario.isRepair(message);
+        batches.drop(isTransfer);
+        batches.execute("ALTER KEYSPACE music WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3}");
+        ClusterMetadata metadata = batches.cluster.getLatestMetadata();
+        String batch =
+                "BEGIN BATCH UPDATE " + FIRST_TABLE + " SET v = 1 WHERE k IN (1, 2, 3, 4, 5, 6, 7, 8) APPLY BATCH";
+        assertThat(batches.simulation
+                        .await(batches.start(ConsistencyLevel.THREE, batch))
+                        .isSuccess())
+                .isTrue();
+        batches.drop(isTransfer.or(batches.isWriteTo(FIRST_TABLE).and(message -> {
+            int range = Tokens.getRange(BatchScenario.readKey(message).token(), metadata.getRangeCount());
+            int nodeId = Objects.requireNonNull(
+                            metadata.getNodeByAddress(message.target().address()))
+                    .id();
+            return !batches.cluster.getKeyspace().replicaSets().get(range).isTarget(nodeId);
+        })));
+
+        CqlResponse response = batches.simulation.await(batches.start(ConsistencyLevel.THREE, batch));
+
+        assertThat(response.error()).isEqualTo(ErrorCode.WRITE_TIMEOUT);
+        assertThat(BatchWorkload.findOpenEntry(batches.cluster)).isPresent();
     }
 
     @Test
@@ -249,76 +281,29 @@ class LoggedBatchTest {
         assertThat(batches.readValues(FIRST_TABLE, SECOND_TABLE)).containsExactly(1, 1);
     }
 
-    /**
-     * The entry is acknowledged just before half the grace period ends. The coordinator's mark then reaches the replicas after
-     * a replay has read the entry as unstarted, and the coordinator writes one of the two tables.
-     */
-    @ParameterizedTest
-    @ValueSource(ints = {1_000, 1_800})
-    void finishesABatchThatIsMarkedAsStartedWhileAReplayAbandonsIt(int markDelayMillis) {
-        var batches = new BatchScenario(SHORT_GRACE_SECONDS, false);
-        batches.simulation.runFor(Duration.ofSeconds(SHORT_GRACE_SECONDS));
-        String address = batches.coordinator.getAddress();
-        Predicate<Message> isLost = batches.isWriteTo(SECOND_TABLE).or(BatchScenario::isRepair);
-        long startMicros = batches.scenario.getTimestamp();
-        batches.drop(message -> {
-            long elapsedMillis = (batches.scenario.getTimestamp() - startMicros) / 1_000;
-            boolean isEntryResponse = message.type() == MessageType.WRITE_RESPONSE && elapsedMillis < 1_000;
-            boolean isMark = BatchScenario.isLogWrite(message)
-                    && message.sender().address().equals(address)
-                    && elapsedMillis > 1_000
-                    && elapsedMillis < 2_000;
-            if (isEntryResponse || isMark) {
-                batches.simulation.schedule(
-                        Duration.ofMillis(isMark ? markDelayMillis : 1_800).toNanos(),
-                        () -> batches.simulation.getNetwork().deliver(message));
-                return true;
-            }
-            // The coordinator's own replica has the mark at once, so it must take no part in a replay's read.
-            return isLost.test(message)
-                    || (message.type() == MessageType.READ_REQUEST
-                            && message.target().address().equals(address));
-        });
-        var _ = batches.start(QUORUM, backdateBatch(batches, 18.1));
-        batches.simulation.runFor(Duration.ofMillis(3_700));
-        batches.coordinator.getMachine().killProcess();
-        batches.drop(_ -> false);
-
-        batches.waitForReplays();
-
-        assertThat(batches.readValues(FIRST_TABLE, SECOND_TABLE)).containsExactly(1, 1);
-        assertThat(BatchWorkload.countAbandonedBatches(batches.cluster)).isZero();
-    }
-
-    /** The coordinator is isolated once the entry is acknowledged, so its mark reaches only its own replica. */
+    /** The coordinator is isolated once the entry is acknowledged, and returns when the batch's timestamp is backdated. */
     @Test
-    @ExpectedFailure("values after the coordinator has returned")
-    void keepsAnAbandonedBatchAtomicWhenAMinorityMarkReturns() {
-        // With the default minGraceSeconds, an abandonment is backdated far enough for the mark to outrank it.
+    void keepsABatchAtomicWhenItsCoordinatorReturnsLate() {
         var scenario = new Scenario(1, Layouts.createFleetLayout(3));
         var batches = new BatchScenario(scenario, SHORT_GRACE_SECONDS, false);
         batches.simulation.runFor(Duration.ofSeconds(SHORT_GRACE_SECONDS));
         int peerCount = batches.cluster.getNodes().size() - 1;
         var logWriteCount = new AtomicInteger();
-        batches.drop(message -> BatchScenario.isLogWrite(message) && logWriteCount.incrementAndGet() > peerCount);
+        batches.drop(batches.isWriteTo(FIRST_TABLE)
+                .or(message -> BatchScenario.isLogWrite(message) && logWriteCount.incrementAndGet() > peerCount));
         var _ = batches.start(QUORUM, backdateBatch(batches, 19));
         batches.scenario.isolateNode(batches.coordinator);
         batches.drop(_ -> false);
         batches.simulation.runFor(Duration.ofSeconds(25));
-        assertThat(BatchWorkload.countAbandonedBatches(batches.cluster)).isPositive();
-        assertThat(batches.readValues(FIRST_TABLE, SECOND_TABLE)).isEmpty();
 
         batches.simulation.getNetwork().heal();
         batches.scenario.converge();
-        batches.waitForReplays();
 
-        assertThat(batches.readValues(FIRST_TABLE))
-                .as("values after the coordinator has returned")
-                .isEqualTo(batches.readValues(SECOND_TABLE));
+        batches.requireFinishedBatch();
     }
 
     @ParameterizedTest
-    @CsvSource({"false, 0", "false, 12", "true, 0", "true, 12"})
+    @CsvSource({"false, 0", "false, 90", "true, 0", "true, 90"})
     void finishesABackdatedBatchWhoseGracePeriodIsLowered(boolean isImport, int outageSeconds) {
         var batches = new BatchScenario();
         batches.execute("ALTER TABLE " + SECOND_TABLE + " WITH import_mode = " + isImport);
@@ -336,10 +321,10 @@ class LoggedBatchTest {
         assertThat(batches.readValues(FIRST_TABLE, SECOND_TABLE)).containsExactly(1, 1);
     }
 
-    /** No replay can read the entry, so it is still LOGGED when it becomes older than half the new period. */
+    /** No replay can read the entry, before it is older than the new period. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 12})
-    void finishesAnUnmarkedBatchWhoseGracePeriodIsLowered(int remainingOutageSeconds) {
+    @ValueSource(ints = {0, 90})
+    void finishesAnUnreadBatchWhoseGracePeriodIsLowered(int remainingOutageSeconds) {
         var batches = new BatchScenario();
         batches.interruptBatch(QUORUM, BATCH, SECOND_TABLE);
         batches.drop(message -> message.type() == MessageType.READ_REQUEST || BatchScenario.isRepair(message));
@@ -354,30 +339,11 @@ class LoggedBatchTest {
         assertThat(BatchWorkload.countAbandonedBatches(batches.cluster)).isZero();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {0, 19})
-    void finishesANewBackdatedBatchFromTheFirstHalfOfALoweredGracePeriod(int delaySeconds) {
-        var batches = new BatchScenario();
-        batches.simulation.runFor(Duration.ofSeconds(SHORT_GRACE_SECONDS));
-        lowerGracePeriod(batches);
-        batches.simulation.runFor(Duration.ofSeconds(delaySeconds));
-        batches.interruptBatch(QUORUM, backdateBatch(batches, 2 * SHORT_GRACE_SECONDS), SECOND_TABLE);
-        assertThat(batches.readValues(FIRST_TABLE, SECOND_TABLE)).containsExactly(1);
-        batches.scenario.isolateNode(batches.reader);
-        batches.simulation.runFor(Duration.ofSeconds(16));
-        batches.simulation.getNetwork().heal();
-
-        batches.waitForReplays();
-
-        assertThat(batches.readValues(FIRST_TABLE, SECOND_TABLE)).containsExactly(1, 1);
-    }
-
     @Test
-    void refusesANewBackdatedBatchAfterHalfOfALoweredGracePeriod() {
+    void refusesANewBackdatedBatchOnceTheGracePeriodIsLowered() {
         var batches = new BatchScenario();
         batches.simulation.runFor(Duration.ofSeconds(SHORT_GRACE_SECONDS));
         lowerGracePeriod(batches);
-        batches.simulation.runFor(Duration.ofSeconds(SHORT_GRACE_SECONDS / 2));
 
         CqlResponse response = batches.start(QUORUM, backdateBatch(batches, 2 * SHORT_GRACE_SECONDS))
                 .resultNow();
@@ -397,18 +363,17 @@ class LoggedBatchTest {
     }
 
     @Test
-    void startsNoBatchThatOnlyAMinorityHadForLong() {
+    void finishesABatchThatOnlyAMinorityHadForLong() {
         var batches = new BatchScenario(SHORT_GRACE_SECONDS, false);
         batches.drop(BatchScenario::isLogWrite);
         var _ = batches.start(QUORUM, BATCH);
         batches.coordinator.getMachine().killProcess();
         batches.drop(_ -> false);
-        batches.simulation.runFor(Duration.ofSeconds(SHORT_GRACE_SECONDS + 1));
+        batches.simulation.runFor(Duration.ofSeconds(2 * SHORT_GRACE_SECONDS));
 
         batches.restartCoordinator();
-        batches.waitForReplays();
 
-        assertThat(batches.readValues(FIRST_TABLE, SECOND_TABLE)).isEmpty();
+        batches.requireFinishedBatch();
     }
 
     @Test
@@ -427,18 +392,33 @@ class LoggedBatchTest {
     }
 
     @Test
-    void reportsABatchThatAnOutageHasLeftPartialAcrossARestart() {
+    void finishesABatchAfterAnOutageOfTwoGracePeriodsAndARestart() {
         var batches = new BatchScenario(SHORT_GRACE_SECONDS, false);
         batches.interruptBatch(QUORUM, BATCH, FIRST_TABLE);
-        batches.drop(batches.isWriteTo(FIRST_TABLE));
-        batches.simulation.runFor(Duration.ofSeconds(SHORT_GRACE_SECONDS + 5));
-        batches.requireAbandonedBatch();
+        batches.drop(batches.isWriteTo(FIRST_TABLE).or(BatchScenario::isRepair));
+        batches.simulation.runFor(Duration.ofSeconds(2 * SHORT_GRACE_SECONDS));
+        assertThat(BatchWorkload.findOpenEntry(batches.cluster)).isPresent();
 
         batches.cluster.getNodes().forEach(node -> node.getMachine().losePower());
+        batches.drop(_ -> false);
         batches.cluster.getNodes().forEach(SimulatedNode::start);
         batches.scenario.converge();
 
-        batches.requireAbandonedBatch();
+        batches.requireFinishedBatch();
+    }
+
+    @Test
+    void refusesABatchBeforeLoggingIfItsLiveReplicasAreNotReady() {
+        var batches = new BatchScenario();
+        batches.scenario.getNode(2).getMachine().killProcess();
+        batches.scenario.rebootWithoutPulls(List.of(batches.reader));
+        // The coordinator learns of the reboot from the refusal of a write.
+        var _ = batches.simulation.await(batches.start(QUORUM, "DELETE FROM " + FIRST_TABLE + " WHERE k = 1"));
+
+        CqlResponse response = batches.simulation.await(batches.start(QUORUM, BATCH));
+
+        assertThat(response.error()).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(BatchWorkload.findOpenEntry(batches.cluster)).isEmpty();
     }
 
     @Test

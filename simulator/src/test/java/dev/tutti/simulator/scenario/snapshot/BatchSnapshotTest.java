@@ -3,6 +3,7 @@ package dev.tutti.simulator.scenario.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.metadata.InternalTable;
+import dev.tutti.core.runtime.MessageType;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.snapshot.PartFloors;
 import dev.tutti.replication.snapshot.SnapshotBatches;
@@ -26,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -73,6 +75,20 @@ class BatchSnapshotTest {
         Capture later = driver.saveParts();
 
         assertThat(restoreKeys(earlier, later, exportBatches())).containsExactly(1);
+    }
+
+    /** Only the saver has the entry, so nothing is written, and its timestamp becomes older than one table's grace period. */
+    @Test
+    void restoresAnOpenBatchWhole() {
+        scenario.simulation.getNetwork().setDropFilter(message -> message.type() == MessageType.WRITE_REQUEST);
+        var _ = scenario.simulation.await(client.execute(ConsistencyLevel.QUORUM, BATCH));
+        scenario.simulation.runFor(Duration.ofSeconds(30));
+        var _ = retainBatches();
+        Capture capture = driver.saveParts();
+        byte[] batches = exportBatches();
+        scenario.simulation.getNetwork().setDropFilter(_ -> false);
+
+        assertThat(restoreKeys(capture, capture, batches)).containsExactly(1, 2);
     }
 
     @Test
@@ -169,6 +185,9 @@ class BatchSnapshotTest {
         ExportedPage page = scenario.simulation.await(startExport(SimulatedCluster.KEYSPACE, driver.catalog.tables()));
 
         assertThat(page.tableIds()).containsExactly(firstId);
+        assertThat(page.otherTableIds())
+                .containsExactly(Objects.requireNonNull(saver.getMetadata().getTable("other", "second"))
+                        .id());
         assertThat(page.mutations()).isEqualTo(SnapshotBatches.selectMutations(page.mutations(), firstId, _ -> 0));
     }
 
