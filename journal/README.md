@@ -23,6 +23,7 @@
 - [Compaction strategy](design/compaction.md)
 - [One compatibility floor](design/compatibility-floor.md)
 - [Deletes of counters that arrive twice](design/counter-deletes.md)
+- [Counters in a handover](design/counter-handovers.md)
 - [Keeping a statement with several counters whole](design/counter-statements.md)
 - [Counters](design/counters.md)
 - [From a CQL request to row lists and back](design/cql-execution.md)
@@ -200,8 +201,10 @@
 ## bugs/counters
 
 - [A delete of a counter needed no quorum while the factor rose from 1](bugs/counters/delete-without-quorum-while-factor-rises.md)
+- [A handover reported success, but its increments were not counted](bugs/counters/handover-loses-increments.md)
 - [The reads of counter updates reserved no memory](bugs/counters/reads-without-reservation.md)
 - [A repeated delete of a counter removed later increments](bugs/counters/repeated-delete-removes-later-increments.md)
+- [A restore into a cluster that had been stopped hid increments and undid deletes](bugs/counters/restore-hides-increments.md)
 - [A read at ONE showed one of a statement's two increments](bugs/counters/statement-partly-visible.md)
 
 ## bugs/cql

@@ -9,12 +9,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tutti.cluster.change.RingChange.BootstrappedRange;
 import dev.tutti.cluster.change.RingChange.Candidate;
+import dev.tutti.cluster.metadata.HandoverPeriod;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.MemberHistory;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.cluster.metadata.RangeTable;
 import dev.tutti.cluster.metadata.ReplicaSet;
+import dev.tutti.cluster.version.ClusterFeature;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -25,6 +27,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** Applies ring changes to a builder's members and bootstrap reports. {@link RingReconciler} derives the placement. */
 record MembershipEditor(MetadataBuilder builder) {
@@ -59,7 +62,10 @@ record MembershipEditor(MetadataBuilder builder) {
     }
 
     private void recordDeadDisk(NodeInfo node) {
-
+        if (builder.isEnabled(ClusterFeature.HANDOVER_PERIODS)) {
+            builder.history = builder.history.withHandoverPeriod(
+                    HandoverPeriod.of(node.diskId(), builder.confirmedMicros, findRanges(node)));
+        }
         builder.history = builder.history.withDeadDisk(node.diskId());
         for (KeyspaceMetadata keyspace : builder.keyspaces.values()) {
             if (keyspace.replicaSets().streamValues().anyMatch(replicas -> isLastReplica(node, replicas))) {
@@ -67,6 +73,17 @@ record MembershipEditor(MetadataBuilder builder) {
                         builder.history.withLastReplica(new MemberHistory.LastReplica(node.diskId(), keyspace.id()));
             }
         }
+    }
+
+    /** Returns the ranges of which node is a replica in any keyspace. */
+    private BitSet findRanges(NodeInfo node) {
+        var ranges = new BitSet();
+        for (KeyspaceMetadata keyspace : builder.keyspaces.values()) {
+            IntStream.range(0, builder.identity.rangeCount())
+                    .filter(range -> keyspace.replicaSets().get(range).isMember(node.id()))
+                    .forEach(ranges::set);
+        }
+        return ranges;
     }
 
     private boolean isLastReplica(NodeInfo node, ReplicaSet replicas) {

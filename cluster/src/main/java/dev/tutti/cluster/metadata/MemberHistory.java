@@ -1,5 +1,6 @@
 package dev.tutti.cluster.metadata;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -11,17 +12,21 @@ import java.util.stream.Stream;
  * @param lastReplicas those of the dead disks
  * @param rebuiltDiskIds the replacements that have rebuilt all ranges that they took over
  * @param certificates those that present and former members have used
+ * @param handoverPeriods those of the latest dead disks
  */
 public record MemberHistory(
         List<Long> deadDiskIds,
         List<LastReplica> lastReplicas,
         List<Long> rebuiltDiskIds,
         List<Certificate> certificates,
-        List<AcceptedDataLoss> dataLosses) {
-    public static final MemberHistory EMPTY = new MemberHistory(List.of(), List.of(), List.of(), List.of(), List.of());
+        List<AcceptedDataLoss> dataLosses,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<HandoverPeriod> handoverPeriods) {
+    public static final MemberHistory EMPTY =
+            new MemberHistory(List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
 
     private static final int MAX_DISK_COUNT = 4096;
     private static final int MAX_CERTIFICATE_COUNT = 8192;
+    private static final int MAX_HANDOVER_PERIOD_COUNT = 64;
     private static final int MAX_DATA_LOSS_COUNT = 64;
 
     /** A dead disk had a range of the keyspace whose other replicas were all empty or dead, if it had any. */
@@ -32,6 +37,7 @@ public record MemberHistory(
 
     public MemberHistory {
         lastReplicas = Objects.requireNonNullElse(lastReplicas, List.of());
+        handoverPeriods = Objects.requireNonNullElse(handoverPeriods, List.of());
     }
 
     public static MemberHistory of(ClusterMetadata metadata) {
@@ -75,17 +81,42 @@ public record MemberHistory(
 
     public MemberHistory withDeadDisk(long diskId) {
         return new MemberHistory(
-                append(deadDiskIds, diskId, MAX_DISK_COUNT), lastReplicas, rebuiltDiskIds, certificates, dataLosses);
+                append(deadDiskIds, diskId, MAX_DISK_COUNT),
+                lastReplicas,
+                rebuiltDiskIds,
+                certificates,
+                dataLosses,
+                handoverPeriods);
+    }
+
+    public MemberHistory withHandoverPeriod(HandoverPeriod period) {
+        return new MemberHistory(
+                deadDiskIds,
+                lastReplicas,
+                rebuiltDiskIds,
+                certificates,
+                dataLosses,
+                append(handoverPeriods, period, MAX_HANDOVER_PERIOD_COUNT));
     }
 
     public MemberHistory withLastReplica(LastReplica replica) {
         return new MemberHistory(
-                deadDiskIds, append(lastReplicas, replica, MAX_DISK_COUNT), rebuiltDiskIds, certificates, dataLosses);
+                deadDiskIds,
+                append(lastReplicas, replica, MAX_DISK_COUNT),
+                rebuiltDiskIds,
+                certificates,
+                dataLosses,
+                handoverPeriods);
     }
 
     public MemberHistory withRebuiltDisk(long diskId) {
         return new MemberHistory(
-                deadDiskIds, lastReplicas, append(rebuiltDiskIds, diskId, MAX_DISK_COUNT), certificates, dataLosses);
+                deadDiskIds,
+                lastReplicas,
+                append(rebuiltDiskIds, diskId, MAX_DISK_COUNT),
+                certificates,
+                dataLosses,
+                handoverPeriods);
     }
 
     public MemberHistory withCertificate(Certificate certificate) {
@@ -94,7 +125,8 @@ public record MemberHistory(
                 lastReplicas,
                 rebuiltDiskIds,
                 append(certificates, certificate, MAX_CERTIFICATE_COUNT),
-                dataLosses);
+                dataLosses,
+                handoverPeriods);
     }
 
     public MemberHistory withDataLoss(AcceptedDataLoss loss) {
@@ -105,11 +137,12 @@ public record MemberHistory(
                         lastReplicas,
                         rebuiltDiskIds,
                         certificates,
-                        append(dataLosses, loss, MAX_DATA_LOSS_COUNT));
+                        append(dataLosses, loss, MAX_DATA_LOSS_COUNT),
+                        handoverPeriods);
     }
 
     public MemberHistory withoutDataLosses() {
-        return new MemberHistory(deadDiskIds, lastReplicas, rebuiltDiskIds, certificates, List.of());
+        return new MemberHistory(deadDiskIds, lastReplicas, rebuiltDiskIds, certificates, List.of(), handoverPeriods);
     }
 
     /** Adds item unless it is present, and drops the oldest items beyond maxCount. */

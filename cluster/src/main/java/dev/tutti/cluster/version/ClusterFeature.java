@@ -6,6 +6,8 @@ package dev.tutti.cluster.version;
  * different moments. A constant is deleted, with its fallback, when the compatibility floor reaches its version.
  */
 public enum ClusterFeature {
+    /** A removal or replacement records a {@link dev.tutti.cluster.metadata.HandoverPeriod}. */
+    HANDOVER_PERIODS(6),
     /** The proposer of a conditional update asks its coordinator whether that still waits. */
     ORIGIN_CONFIRMATIONS(6),
     /** A Paxos proposal on a partition has an id, which a round that finishes it records. */

@@ -45,7 +45,7 @@ public final class Handover {
         this.settings = settings;
         this.exclusion = exclusion;
         loop = environment.control().eventLoop();
-        client = new HandoverClient(loop, controlRpc, exclusion.getMetadata(), settings);
+        client = new HandoverClient(loop, controlRpc, exclusion, settings);
         recordFile = new DurableFile(
                 loop,
                 environment.fileSystem(),

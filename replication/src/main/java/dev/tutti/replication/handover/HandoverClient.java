@@ -1,5 +1,6 @@
 package dev.tutti.replication.handover;
 
+import dev.tutti.cluster.ExclusionException;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.core.data.PartitionKey;
@@ -49,16 +50,18 @@ final class HandoverClient {
     private final EventLoop loop;
     private final Rpc rpc;
     private final ClusterMetadata metadata;
+    private final long diskId;
     private final long intervalNanos;
     private final long callTimeoutNanos;
     private final List<String> addresses;
 
     private String lastFailure = "no other member or seed is known";
 
-    HandoverClient(EventLoop loop, Rpc rpc, ClusterMetadata metadata, NodeSettings settings) {
+    HandoverClient(EventLoop loop, Rpc rpc, ExclusionException exclusion, NodeSettings settings) {
         this.loop = loop;
         this.rpc = rpc;
-        this.metadata = metadata;
+        metadata = exclusion.getMetadata();
+        diskId = exclusion.getDiskId();
         intervalNanos = settings.cluster().probeInterval().toNanos();
         callTimeoutNanos =
                 BulkWriter.computeTimeoutNanos(settings.request().timeout().toNanos());
@@ -94,7 +97,8 @@ final class HandoverClient {
                 metadata.getEpoch(),
                 pending.stream()
                         .map(partition -> partition.rows().createMutation())
-                        .toList());
+                        .toList(),
+                diskId);
     }
 
     /** Returns whether a partition remains pending. */

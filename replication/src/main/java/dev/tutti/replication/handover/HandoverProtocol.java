@@ -15,7 +15,7 @@ final class HandoverProtocol {
         WRITTEN,
         /** Its table was dropped or truncated. */
         DROPPED,
-        /** The replicas may have purged a tombstone that deletes one of its atoms. Its newer writes may be written. */
+        /** The replicas may have purged a tombstone that deletes one of its atoms, or folded its counters. Its newer writes may be written. */
         BACKDATED,
         /** Some of its writes cannot be divided, and together exceed the largest write. */
         TOO_LARGE,
@@ -23,8 +23,11 @@ final class HandoverProtocol {
         FAILED
     }
 
-    /** @param epoch the sender's, so that a table which the receiver does not know is a dropped one */
-    record Request(UUID clusterId, long epoch, List<Mutation> partitions) {}
+    /**
+     * @param epoch the sender's, so that a table which the receiver does not know is a dropped one
+     * @param diskId the sender's, which selects its {@link dev.tutti.cluster.metadata.HandoverPeriod}; 0 if unknown
+     */
+    record Request(UUID clusterId, long epoch, List<Mutation> partitions, long diskId) {}
 
     /**
      * @param failureMessage of one FAILED partition, or empty

@@ -1,8 +1,12 @@
 package dev.tutti.replication.handover;
 
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.CounterPolicy;
+import dev.tutti.cluster.metadata.MemberHistory;
 import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.cluster.time.ClusterClock;
 import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.Tokens;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.core.runtime.Rpc;
 import dev.tutti.core.runtime.RpcException;
@@ -11,6 +15,7 @@ import dev.tutti.replication.handover.HandoverProtocol.Outcome;
 import dev.tutti.replication.handover.HandoverProtocol.Request;
 import dev.tutti.replication.handover.HandoverProtocol.Response;
 import dev.tutti.replication.request.DataService;
+import dev.tutti.replication.request.counter.CounterCells;
 import dev.tutti.replication.snapshot.BulkWriter;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +51,7 @@ public final class HandoverReceiver {
         }
         var refusedTimestamps = new TreeMap<Integer, Long>();
         List<CompletableFuture<Outcome>> writes = request.partitions().stream()
-                .map(partition -> writePartition(metadata, partition, refusedTimestamps))
+                .map(partition -> writePartition(metadata, request.diskId(), partition, refusedTimestamps))
                 .toList();
         return Futures.collect(writes)
                 .handle((_, failure) -> new Response(
@@ -59,15 +64,15 @@ public final class HandoverReceiver {
                         refusedTimestamps));
     }
 
-    /** These checks only tell a final refusal from a transient one. The coordinator and the replicas enforce both. */
+    /** The coordinator and the replicas also enforce the first two checks, which here tell a final refusal from a transient one. */
     private CompletableFuture<Outcome> writePartition(
-            ClusterMetadata metadata, Mutation partition, Map<Integer, Long> refusedTimestamps) {
+            ClusterMetadata metadata, long diskId, Mutation partition, Map<Integer, Long> refusedTimestamps) {
         TableMetadata table = metadata.getTable(partition.key().tableId());
         if (table == null) {
             return CompletableFuture.completedFuture(Outcome.DROPPED);
         }
         long minTimestamp = partition.computeTimes().minTimestamp();
-        long hlcTime = shard.cluster().getTimeService().getClusterClock().getMicros();
+        long hlcTime = getClock().getMicros();
         long refusedTimestamp = Math.max(
                 table.gracePolicy().getRefusalHorizonMicros(hlcTime),
                 shard.convergence().getTimestampFloor(table.id()));
@@ -75,6 +80,35 @@ public final class HandoverReceiver {
             refusedTimestamps.put(table.id(), refusedTimestamp);
             return CompletableFuture.completedFuture(Outcome.BACKDATED);
         }
-        return writer.write(partition).thenApply(_ -> Outcome.WRITTEN);
+        long maxHlcTime =
+                table.hasCounters() ? findCounterDeadline(metadata, diskId, partition, minTimestamp) : Long.MAX_VALUE;
+        if (getHlcTimeBound() > maxHlcTime) {
+            return CompletableFuture.completedFuture(Outcome.BACKDATED);
+        }
+        return writer.write(partition)
+                .thenApply(_ -> getHlcTimeBound() > maxHlcTime ? Outcome.BACKDATED : Outcome.WRITTEN);
+    }
+
+    /** Returns the latest HLC time at which no fold of the members can cover the partition's cells, nor one in it theirs. */
+    private static long findCounterDeadline(
+            ClusterMetadata metadata, long diskId, Mutation partition, long minTimestamp) {
+        CounterPolicy policy = CounterPolicy.of(metadata.getIdentity());
+        int range = Tokens.getRange(partition.key().token(), metadata.getRangeCount());
+        long foldTimestamp = CounterCells.findLatestFold(partition.rows());
+        return MemberHistory.of(metadata).handoverPeriods().stream()
+                .filter(period -> period.diskId() == diskId
+                        && period.containsRange(range)
+                        && foldTimestamp <= period.startMicros())
+                .mapToLong(policy::getHandoverEndMicros)
+                .findFirst()
+                .orElse(minTimestamp + policy.writeWindowMicros());
+    }
+
+    private long getHlcTimeBound() {
+        return getClock().getHlcTimeBound(shard.getMonotonicNanos());
+    }
+
+    private ClusterClock getClock() {
+        return shard.cluster().getTimeService().getClusterClock();
     }
 }

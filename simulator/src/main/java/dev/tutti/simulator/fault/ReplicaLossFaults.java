@@ -11,6 +11,8 @@ import dev.tutti.replication.DiskOverride;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.model.History;
+import dev.tutti.simulator.model.History.WithholdingRule;
+import dev.tutti.simulator.statement.AdditionWorkload;
 import dev.tutti.testkit.simulation.SimulatedDisk;
 import dev.tutti.testkit.simulation.SimulatedMachine;
 import dev.tutti.testkit.simulation.SimulatedNetwork;
@@ -21,7 +23,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -105,7 +106,7 @@ final class ReplicaLossFaults {
             int nodeId = node.getNodeId();
             long diskId = cluster.getLatestMetadata().requireNode(nodeId).diskId();
             long startEpoch = cluster.getLatestMetadata().getEpoch();
-            Consumer<LongPredicate> handoverEnd = beginHandover();
+            Consumer<WithholdingRule> handoverEnd = beginHandover();
             node.markLeaving();
             cluster.addMetadataObserver(metadata -> {
                 NodeInfo member = metadata.getNodeByDiskId(diskId);
@@ -135,8 +136,8 @@ final class ReplicaLossFaults {
     }
 
     /** Most handovers would outlast the layout's grace period, and the checker excuses the partitions that then stay behind. */
-    private Consumer<LongPredicate> beginHandover() {
-        Consumer<LongPredicate> handoverEnd = history.beginHandover();
+    private Consumer<WithholdingRule> beginHandover() {
+        Consumer<WithholdingRule> handoverEnd = history.beginHandover();
         if (random.nextInt(4) == 0) {
             return handoverEnd;
         }
@@ -145,7 +146,9 @@ final class ReplicaLossFaults {
     }
 
     private void proposeGrace(int graceSeconds) {
-        for (String table : SimulatedCluster.TABLES) {
+        for (String table : Stream.concat(
+                        SimulatedCluster.TABLES.stream(), AdditionWorkload.listTables(cluster).stream())
+                .toList()) {
             var _ = cluster.propose(
                     new SchemaChange.AlterTableOptions(SimulatedCluster.KEYSPACE, table, graceSeconds, null, null));
         }
@@ -520,7 +523,7 @@ final class ReplicaLossFaults {
 
     /** Starts the node with its old disk once the cluster has dropped it. It must hand over its writes and stop. */
     private void restartOnceExpelled(SimulatedNode node, int nodeId) {
-        Consumer<LongPredicate> handoverEnd = history.beginHandover();
+        Consumer<WithholdingRule> handoverEnd = history.beginHandover();
         pollUntil(
                 () -> {
                     ClusterMetadata metadata = cluster.getLatestMetadata();

@@ -5,6 +5,7 @@ import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.replication.handover.HandoverException;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.simulator.model.History.WithholdingRule;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,7 +13,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -39,7 +39,7 @@ final class Supervisor {
     private final Set<SimulatedNode> corruptNodes = new HashSet<>();
     private final Set<SimulatedNode> reshardedNodes = new HashSet<>();
 
-    private final Map<SimulatedNode, Consumer<LongPredicate>> handoverListeners = new HashMap<>();
+    private final Map<SimulatedNode, Consumer<WithholdingRule>> handoverListeners = new HashMap<>();
 
     Supervisor(SimulatedCluster cluster, FaultTimer timer) {
         this.cluster = cluster;
@@ -88,9 +88,9 @@ final class Supervisor {
     /**
      * Keeps a node that was removed or replaced running until it has handed over its writes, with kills in between.
      *
-     * @param listener gets the tokens of the partitions that it has left behind
+     * @param listener gets the writes that it may have left behind
      */
-    void superviseHandover(SimulatedNode node, Consumer<LongPredicate> listener) {
+    void superviseHandover(SimulatedNode node, Consumer<WithholdingRule> listener) {
         handoverListeners.put(node, listener);
         for (int count = 0; count < HANDOVER_KILL_COUNT; count++) {
             timer.runLater(node.getMachine()::losePower);
@@ -136,7 +136,7 @@ final class Supervisor {
         if (failure instanceof HandoverException handover
                 && handover.getResult() != HandoverException.Result.INTERRUPTED) {
             Optional.ofNullable(handoverListeners.remove(node))
-                    .ifPresent(listener -> listener.accept(handover::mayRetain));
+                    .ifPresent(listener -> listener.accept(WithholdingRules.createRule(cluster, handover)));
         }
         boolean isDiskError = hasCause(failure, IOException.class);
         if (!node.isRetired() && reshardedNodes.contains(node) && isStoppedByOtherShardCount(node, failure)) {

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -19,9 +19,9 @@ import java.util.stream.Stream;
 public final class AdditionHistory {
     /**
      * @param id what is added or deleted; {@link #ALL_IDS} in a delete of everything
-     * @param isReplicaLost tells whether a copy has been lost since the write began
+     * @param mayBeLost tells whether the only copy of the write may be gone for a read
      */
-    public record Write(int id, Operation.Span span, Operation.Outcome outcome, BooleanSupplier isReplicaLost) {
+    public record Write(int id, Operation.Span span, Operation.Outcome outcome, Predicate<Operation.Span> mayBeLost) {
         boolean isAcknowledgedByMajority() {
             return outcome == Operation.Outcome.ACKNOWLEDGED && isMajority(span);
         }
@@ -29,7 +29,7 @@ public final class AdditionHistory {
         /** Returns this as a late attempt, which may have an effect but promises none. */
         public Write withUnknownOutcome() {
             return outcome == Operation.Outcome.ACKNOWLEDGED
-                    ? new Write(id, span, Operation.Outcome.UNKNOWN, isReplicaLost)
+                    ? new Write(id, span, Operation.Outcome.UNKNOWN, mayBeLost)
                     : this;
         }
 
@@ -159,7 +159,7 @@ public final class AdditionHistory {
         return getAdditions(id).stream()
                 .anyMatch(addition -> addition.outcome() == Operation.Outcome.ACKNOWLEDGED
                         && addition.span().endIndex() < read.span().startIndex()
-                        && !addition.isReplicaLost().getAsBoolean());
+                        && !addition.mayBeLost().test(read.span()));
     }
 
     /** Returns from when a majority is known to have the addition: it has acknowledged it, or a read has shown it. */

@@ -16,7 +16,6 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
 /** What clients sent and received, and the operator actions and faults that limit what they may expect. */
@@ -39,7 +38,12 @@ public final class History {
 
     private record ColumnKey(int tableId, int column) {}
 
-    private record HandoverEnd(long index, LongPredicate isTokenRetained) {}
+    /** Tells whether a finished handover was allowed to withhold a write to key whose lowest timestamp is minTimestamp. */
+    public interface WithholdingRule {
+        boolean mayWithhold(PartitionKey key, long minTimestamp);
+    }
+
+    private record HandoverEnd(long index, WithholdingRule rule) {}
 
     private final Simulation simulation;
     private final NavigableMap<PartitionKey, List<Operation>> operationsByKey = new TreeMap<>();
@@ -98,14 +102,14 @@ public final class History {
 
     /**
      * Records that the node of the latest loss keeps its disk, and will hand over its writes. Call the result at the end of
-     * that, with the tokens of the partitions that it has reported as left behind.
+     * that, with the writes that it may have left behind.
      */
-    public Consumer<LongPredicate> beginHandover() {
+    public Consumer<WithholdingRule> beginHandover() {
         long lossIndex = replicaLossPeriods.lastKey();
         pendingHandoverCount++;
-        return isTokenRetained -> {
+        return rule -> {
             pendingHandoverCount--;
-            handoverEnds.put(lossIndex, new HandoverEnd(nextIndex++, isTokenRetained));
+            handoverEnds.put(lossIndex, new HandoverEnd(nextIndex++, rule));
         };
     }
 
@@ -170,12 +174,11 @@ public final class History {
     }
 
     /** Returns whether the only replica with a write may have been lost, and had not handed it over before the read. */
-    boolean mayHaveLostWrite(PartitionKey key, Span write, Span read) {
+    public boolean mayHaveLostWrite(PartitionKey key, long minTimestamp, Span write, Span read) {
         return replicaLossPeriods.headMap(read.endIndex(), true).entrySet().stream()
                 .filter(period -> period.getValue() > write.startIndex())
-                .map(period -> handoverEnds.getOrDefault(period.getKey(), new HandoverEnd(NEVER, _ -> true)))
-                .anyMatch(end ->
-                        end.index() > read.startIndex() || end.isTokenRetained().test(key.token()));
+                .map(period -> handoverEnds.getOrDefault(period.getKey(), new HandoverEnd(NEVER, (_, _) -> true)))
+                .anyMatch(end -> end.index() > read.startIndex() || end.rule().mayWithhold(key, minTimestamp));
     }
 
     boolean hasReplicaLossBetween(long startIndex, long endIndex) {

@@ -171,7 +171,12 @@ final class PartitionChecker {
         }
         return span.consistency() == ConsistencyLevel.ALL
                 || (span.isMajority() && read.isMajority() && !read.mayMiss(span))
-                || (read.consistency() == ConsistencyLevel.ALL && !history.mayHaveLostWrite(write.key(), span, read));
+                || (read.consistency() == ConsistencyLevel.ALL
+                        && !history.mayHaveLostWrite(write.key(), findMinTimestamp(write), span, read));
+    }
+
+    private static long findMinTimestamp(Write write) {
+        return write.atoms().stream().mapToLong(Atom::timestamp).min().orElse(Long.MAX_VALUE);
     }
 
     private List<Atom> listCandidates(Read read, Cell cell, Atom minAtom) {

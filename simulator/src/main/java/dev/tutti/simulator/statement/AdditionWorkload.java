@@ -1,6 +1,8 @@
 package dev.tutti.simulator.statement;
 
 import dev.tutti.cluster.metadata.CounterPolicy;
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.data.PartitionKey;
 import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.simulator.cluster.SimulatedCluster;
@@ -14,10 +16,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,8 +31,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class AdditionWorkload {
     private static final Logger LOGGER = LoggerFactory.getLogger(AdditionWorkload.class);
-    private static final String COUNTERS = SimulatedCluster.KEYSPACE + ".counters";
-    private static final String LISTS = SimulatedCluster.KEYSPACE + ".lists";
+    private static final String COUNTER_TABLE = "counters";
+    private static final String LIST_TABLE = "lists";
+    private static final String COUNTERS = SimulatedCluster.KEYSPACE + "." + COUNTER_TABLE;
+    private static final String LISTS = SimulatedCluster.KEYSPACE + "." + LIST_TABLE;
     private static final int DIGIT_BITS = 2;
 
     /** A value must fit an int. The last id is kept for {@link #requireRecovery}. */
@@ -56,6 +60,7 @@ public final class AdditionWorkload {
     /** The deletes of ranges and partitions, which may also cover rows that are created later. */
     private final List<RangeDelete> rangeDeletes = new ArrayList<>();
 
+    private long startMicros;
     private long lastTimestamp;
     private int pendingCount;
     private boolean isRunning;
@@ -78,6 +83,12 @@ public final class AdditionWorkload {
             return isCounter ? COUNTERS : LISTS;
         }
 
+        PartitionKey createKey() {
+            int tableId =
+                    cluster.getTable(isCounter ? COUNTER_TABLE : LIST_TABLE).id();
+            return PartitionKey.of(tableId, new ByteWriter().writeInt(key).toByteArray());
+        }
+
         String formatWhere() {
             return " WHERE k = " + key + " AND c = " + index;
         }
@@ -92,6 +103,13 @@ public final class AdditionWorkload {
         deleteProbability = random.nextInt(3) == 0 ? 0 : random.nextDouble(0.1);
     }
 
+    /** Returns the names of the workload's tables, if it has started. */
+    public static List<String> listTables(SimulatedCluster cluster) {
+        return Stream.of(COUNTER_TABLE, LIST_TABLE)
+                .filter(name -> cluster.getLatestMetadata().getTable(SimulatedCluster.KEYSPACE, name) != null)
+                .toList();
+    }
+
     /** Creates the tables, and runs until folds are due. Call it before faults begin. */
     public void start() {
         for (String table : List.of(COUNTERS + " (v counter, w counter", LISTS + " (v list<int>")) {
@@ -103,6 +121,7 @@ public final class AdditionWorkload {
         while (activeRows.size() < ACTIVE_ROW_COUNT) {
             activeRows.add(createRow(random.nextInt(4) > 0));
         }
+        startMicros = cluster.getTrueWallMicros();
         isRunning = true;
         sendBurst();
         cluster.getSimulation().runFor(Duration.ofNanos(TimeUnit.MICROSECONDS.toNanos(getWindowMicros())));
@@ -204,29 +223,30 @@ public final class AdditionWorkload {
         String text = "UPDATE " + row.getTable() + " SET v = " + value + row.formatWhere();
         long timestamp = drawTimestamp();
         CompletableFuture<CqlResponse> response =
-                sendWrite(id, consistency, text, timestamp, row.history::recordAddition);
+                sendWrite(row, id, consistency, text, timestamp, row.history::recordAddition);
         // A driver repeats an idempotent statement with its timestamp.
         return row.isCounter || random.nextInt(3) > 0
                 ? response
-                : response.thenCompose(_ -> sendWrite(id, consistency, text, timestamp, row.history::recordAddition));
+                : response.thenCompose(
+                        _ -> sendWrite(row, id, consistency, text, timestamp, row.history::recordAddition));
     }
 
     private CompletableFuture<CqlResponse> sendDelete(Row row, ConsistencyLevel consistency) {
         if (!row.isCounter) {
             int id = random.nextInt(row.nextId + 1) - 1;
             String text = "UPDATE " + LISTS + " SET v = v - [" + id + "]" + row.formatWhere();
-            return sendWrite(id, consistency, text, drawTimestamp(), id < 0 ? _ -> {} : row.history::recordDelete);
+            return sendWrite(row, id, consistency, text, drawTimestamp(), id < 0 ? _ -> {} : row.history::recordDelete);
         }
         int kind = random.nextInt(10);
         if (kind > 1) {
             String text = (kind % 2 == 0 ? "DELETE FROM " : "DELETE v, w FROM ") + COUNTERS + row.formatWhere();
-            return sendCounterDelete(consistency, text, row.history::recordDelete);
+            return sendCounterDelete(row, consistency, text, row.history::recordDelete);
         }
         int firstIndex = kind == 0 ? 0 : row.index;
         String text =
                 "DELETE FROM " + COUNTERS + " WHERE k = " + row.key + (kind == 0 ? "" : " AND c >= " + firstIndex);
         return sendCounterDelete(
-                consistency, text, write -> rangeDeletes.add(new RangeDelete(row.key, firstIndex, write)));
+                row, consistency, text, write -> rangeDeletes.add(new RangeDelete(row.key, firstIndex, write)));
     }
 
     /**
@@ -234,10 +254,10 @@ public final class AdditionWorkload {
      * that attempt is not recorded, and so must remove no later increment.
      */
     private CompletableFuture<CqlResponse> sendCounterDelete(
-            ConsistencyLevel consistency, String text, Consumer<AdditionHistory.Write> recorder) {
+            Row row, ConsistencyLevel consistency, String text, Consumer<AdditionHistory.Write> recorder) {
         long timestamp = drawTimestamp() - (random.nextInt(4) == 0 ? random.nextLong(MAX_CLIENT_CLOCK_LAG_MICROS) : 0);
         CompletableFuture<CqlResponse> response =
-                sendWrite(AdditionHistory.ALL_IDS, consistency, text, timestamp, recorder);
+                sendWrite(row, AdditionHistory.ALL_IDS, consistency, text, timestamp, recorder);
         if (random.nextBoolean()) {
             long otherTimestamp = timestamp - (random.nextBoolean() ? 0 : random.nextLong(MAX_CLIENT_CLOCK_LAG_MICROS));
             Consumer<AdditionHistory.Write> otherRecorder = write -> {
@@ -251,13 +271,15 @@ public final class AdditionWorkload {
             cluster.getSimulation()
                     .schedule((long) (Math.pow(random.nextDouble(), 4) * MAX_ATTEMPT_DELAY_NANOS), () -> {
                         pendingCount--;
-                        var _ = sendWrite(AdditionHistory.ALL_IDS, consistency, text, otherTimestamp, otherRecorder);
+                        var _ = sendWrite(
+                                row, AdditionHistory.ALL_IDS, consistency, text, otherTimestamp, otherRecorder);
                     });
         }
         return response;
     }
 
     private CompletableFuture<CqlResponse> sendWrite(
+            Row row,
             int id,
             ConsistencyLevel consistency,
             String text,
@@ -270,14 +292,21 @@ public final class AdditionWorkload {
                         id == AdditionHistory.ALL_IDS && consistency != ConsistencyLevel.ALL
                                 ? ConsistencyLevel.QUORUM
                                 : consistency);
-        BooleanSupplier isReplicaLost = cluster.getHistory().watchReplicaLoss();
         return execute(consistency, text, timestamp).thenApply(response -> {
             boolean isUnknown =
                     response.error() == ErrorCode.WRITE_TIMEOUT || response.error() == ErrorCode.WRITE_FAILURE;
             Operation.Outcome outcome = response.isSuccess()
                     ? Operation.Outcome.ACKNOWLEDGED
                     : isUnknown ? Operation.Outcome.UNKNOWN : Operation.Outcome.REFUSED;
-            recorder.accept(new AdditionHistory.Write(id, span.get(), outcome, isReplicaLost));
+            Operation.Span writeSpan = span.get();
+            // A partition of counters is handed over as a whole, so its oldest cell decides.
+            long minTimestamp = row.isCounter ? startMicros - getWindowMicros() : timestamp;
+            recorder.accept(new AdditionHistory.Write(
+                    id,
+                    writeSpan,
+                    outcome,
+                    readSpan ->
+                            cluster.getHistory().mayHaveLostWrite(row.createKey(), minTimestamp, writeSpan, readSpan)));
             return response;
         });
     }

@@ -58,8 +58,17 @@ class AdditionHistoryTest {
         requireViolation("was refused");
     }
 
+    @Test
+    void findsStatementThatShowsInOnlyOneCounter() {
+        history.recordPairedAddition(0);
+        history.recordAddition(createWrite(0, Outcome.ACKNOWLEDGED));
+        read(0);
+
+        requireViolation("partly visible");
+    }
+
     private AdditionHistory.Write createWrite(int id, Outcome outcome) {
-        return new AdditionHistory.Write(id, createSpan(), outcome, () -> false);
+        return new AdditionHistory.Write(id, createSpan(), outcome, _ -> false);
     }
 
     private void read(Integer... ids) {

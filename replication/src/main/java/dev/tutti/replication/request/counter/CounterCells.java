@@ -3,6 +3,7 @@ package dev.tutti.replication.request.counter;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.AtomCursor;
 import dev.tutti.core.data.Atoms;
+import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.RowListWriter;
 
 /**
@@ -31,6 +32,20 @@ public final class CounterCells {
     /** Returns the latest request timestamp of the cell's increments, in microseconds. */
     public static long getUpdateMicros(AtomCursor cell) {
         return Bytes.getLong(cell.array(), cell.valueOffset());
+    }
+
+    /** Returns the highest timestamp of a fold in rows, or {@link Long#MIN_VALUE}. */
+    public static long findLatestFold(byte[] rows) {
+        long timestamp = Long.MIN_VALUE;
+        var atom = new AtomCursor();
+        for (RowCursor row = new RowCursor().reset(rows); row.next(); ) {
+            for (atom.reset(row); atom.next(); ) {
+                if (atom.hasPath() && getWriterId(atom) == FOLD_WRITER_ID) {
+                    timestamp = Math.max(timestamp, atom.timestamp());
+                }
+            }
+        }
+        return timestamp;
     }
 
     static long getWriterId(AtomCursor cell) {

@@ -24,7 +24,6 @@ import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
 import dev.tutti.replication.request.WriteAcknowledgement;
 import dev.tutti.replication.request.counter.CounterWriter.PendingUpdate;
-import dev.tutti.replication.request.counter.CounterWriter.TableState;
 import dev.tutti.replication.request.forward.ForwardingServer;
 import dev.tutti.replication.request.routing.Route;
 import dev.tutti.replication.request.write.DeliveryTracker;
@@ -113,7 +112,7 @@ final class CounterRound implements RequestCallback<WriteAcknowledgement>, Repli
         readConsistency = raiseToQuorum(route, consistency);
         consistency = hasDeletion ? readConsistency : consistency;
         int resultBytes = Math.max(
-                MIN_RESULT_BYTES + RESULT_BYTES_PER_UPDATE_BYTE * Math.min(updateBytes, MAX_RESULT_BYTES),
+                Math.min(MIN_RESULT_BYTES + RESULT_BYTES_PER_UPDATE_BYTE * updateBytes, MAX_RESULT_BYTES),
                 writer.getRecentResultBytes(key));
         reserveAndRead(resultBytes);
     }
@@ -265,7 +264,9 @@ final class CounterRound implements RequestCallback<WriteAcknowledgement>, Repli
             Route route = prepareStep();
             if (route != null) {
                 writerId = writer.getWriterId(key.tableId(), route);
-                foldTimestamp = chooseFoldTimestamp(route);
+                foldTimestamp = hasDeletion
+                        ? CounterRowBuilder.NO_FOLD
+                        : writer.timestamps.chooseFoldTimestamp(getTable(), route, range);
                 new LocalRowsRead().start();
             }
         }
@@ -328,33 +329,6 @@ final class CounterRound implements RequestCallback<WriteAcknowledgement>, Repli
         return requireNonNull(shard.metadata().get().getTable(key.tableId()));
     }
 
-    /** Returns a timestamp below which the local replica now has the last version of every cell, and every delete. */
-    private long chooseFoldTimestamp(Route route) {
-        TableMetadata table = getTable();
-        TableState state = writer.getTableState(table);
-        long watermark = shard.convergence().getRangeWatermark(route.keyspaceId, range);
-        long windowMicros = writer.policy.writeWindowMicros();
-        long timestamp = watermark - windowMicros;
-        // A restore writes old cells with new HLC times, until the change of the table that ends it.
-        boolean mayLackRestoredCells =
-                state.restoreState().isIncomplete() || watermark < getClock().getHlcTimeBound(state.firstUseNanos());
-        long maxHlcTime = getClock().getMicros() + windowMicros;
-        return hasDeletion
-                        || route.isMoving
-                        || mayLackRestoredCells
-                        || timestamp - 1 <= getRefusedTimestamp(table, maxHlcTime)
-                ? CounterRowBuilder.NO_FOLD
-                : timestamp;
-    }
-
-    private long getRefusedTimestamp(TableMetadata table, long hlcTime) {
-        return Math.max(
-                Math.max(
-                        table.gracePolicy().getRefusalHorizonMicros(hlcTime),
-                        shard.convergence().getTimestampFloor(table.id())),
-                writer.getTableState(table).restoreState().timestampFloorMicros());
-    }
-
     private void write() {
         Route route = prepareStep();
         if (route == null) {
@@ -368,7 +342,7 @@ final class CounterRound implements RequestCallback<WriteAcknowledgement>, Repli
         TableMetadata table = getTable();
         long clockMicros = getClock().getMicros();
         long windowMicros = writer.policy.writeWindowMicros();
-        long minTimestamp = getRefusedTimestamp(table, clockMicros) + 1;
+        long minTimestamp = writer.timestamps.getRefusedTimestamp(table, clockMicros) + 1;
         // An atom that is sent again, or that has a request's timestamp, leaves the write this part of the window.
         long minHlcDeadline = clockMicros + windowMicros / 4;
         long deletionTimestamp = Atoms.NO_DELETION;
@@ -383,11 +357,8 @@ final class CounterRound implements RequestCallback<WriteAcknowledgement>, Repli
                 return;
             }
         }
-        long openTimestamp = clockMicros - writer.policy.getBackdatingMicros();
-        if (!hasQuorumRead || writer.getTableState(table).restoreState().isIncomplete()) {
-            // The stored rows may lack tombstones, whose timestamps are wall times. The cluster clock can lag those.
-            openTimestamp = Math.max(clockMicros, Math.max(time.wallMicros(), findRequestTimestamp()) + 1);
-        }
+        long openTimestamp = writer.timestamps.chooseOpenTimestamp(
+                table, range, hasQuorumRead, Math.max(time.wallMicros(), findRequestTimestamp()));
         byte[] rows = writer.builder.buildRows(
                 updateRows,
                 storedRows,

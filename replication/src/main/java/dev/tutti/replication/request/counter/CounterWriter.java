@@ -3,8 +3,6 @@ package dev.tutti.replication.request.counter;
 import static java.util.Objects.requireNonNull;
 
 import dev.tutti.cluster.metadata.CounterPolicy;
-import dev.tutti.cluster.metadata.RestoreState;
-import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RowMerger;
@@ -47,19 +45,14 @@ public final class CounterWriter implements ForwardedHandler {
         }
     }
 
-    /**
-     * @param epoch the table's modification epoch
-     * @param firstUseNanos when this writer first saw that epoch
-     */
-    record TableState(long epoch, long firstUseNanos, RestoreState restoreState) {}
-
     final CoordinatorContext context;
     final ReadCoordinator reads;
     final WriteCoordinator writes;
     final CounterPolicy policy;
+    final CounterTimestamps timestamps;
+    final UnconfirmedWrites unconfirmedWrites;
     final Reusable<RowMerger> merger = new Reusable<>(RowMerger::new);
     final CounterRowBuilder builder = new CounterRowBuilder();
-    final UnconfirmedWrites unconfirmedWrites = new UnconfirmedWrites(merger);
     long writeCount;
 
     private final ShardContext shard;
@@ -67,7 +60,6 @@ public final class CounterWriter implements ForwardedHandler {
     /** Has an entry for each partition with a running round. */
     private final Map<PartitionKey, List<PendingUpdate>> waitingUpdates = new HashMap<>();
 
-    private final Map<Integer, TableState> tableStates = new HashMap<>();
     private final int[] resultBytesBySlot = new int[RESULT_SIZE_SLOT_COUNT];
     private long writerSeed;
     private long updateCount;
@@ -80,6 +72,9 @@ public final class CounterWriter implements ForwardedHandler {
         this.writes = writes;
         shard = context.shard;
         policy = CounterPolicy.of(shard.metadata().get().getIdentity());
+        timestamps = new CounterTimestamps(shard, policy);
+        unconfirmedWrites =
+                new UnconfirmedWrites(merger, tableId -> shard.metadata().get().isTableDropped(tableId));
         replaceWriterIds();
     }
 
@@ -170,16 +165,5 @@ public final class CounterWriter implements ForwardedHandler {
 
     void replaceWriterIds() {
         writerSeed = shard.loop().getRandom().nextLong();
-    }
-
-    TableState getTableState(TableMetadata table) {
-        TableState state = tableStates.get(table.id());
-        if (state == null || state.epoch() != table.modificationEpoch()) {
-            tableStates.keySet().removeIf(shard.metadata().get()::isTableDropped);
-            unconfirmedWrites.removeTables(shard.metadata().get()::isTableDropped);
-            state = new TableState(table.modificationEpoch(), shard.getMonotonicNanos(), table.getRestoreState());
-            tableStates.put(table.id(), state);
-        }
-        return state;
     }
 }

@@ -98,6 +98,7 @@ final class UnconfirmedWrites {
     }
 
     private final Reusable<RowMerger> merger;
+    private final IntPredicate isTableDropped;
 
     /** An entry lasts as long as its base id, because a generation must not be used again. */
     private final Map<RangeKey, RangeState> states = new HashMap<>();
@@ -106,12 +107,12 @@ final class UnconfirmedWrites {
     private long totalBytes;
     private long nextSequence;
 
-    UnconfirmedWrites(Reusable<RowMerger> merger) {
-        this.merger = merger;
-    }
+    /** TRUNCATE and CREATE give a table a higher id than any before. */
+    private int maxTableId;
 
-    void removeTables(IntPredicate isTableDropped) {
-        states.keySet().removeIf(key -> isTableDropped.test(key.tableId()));
+    UnconfirmedWrites(Reusable<RowMerger> merger, IntPredicate isTableDropped) {
+        this.merger = merger;
+        this.isTableDropped = isTableDropped;
     }
 
     /** Returns the delivery of a write to key, or null if this writer has no statement of its range to keep atomic. */
@@ -125,6 +126,10 @@ final class UnconfirmedWrites {
         if (state == null || state.baseWriterId != baseWriterId) {
             if (!hasMultiCellUpdate) {
                 return null;
+            }
+            if (key.tableId() > maxTableId) {
+                maxTableId = key.tableId();
+                states.keySet().removeIf(other -> isTableDropped.test(other.tableId()));
             }
             state = new RangeState(baseWriterId, route);
             states.put(rangeKey, state);

@@ -10,21 +10,18 @@ import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.Shards;
 import dev.tutti.core.data.Tokens;
 import dev.tutti.core.runtime.MessageType;
-import dev.tutti.replication.DiskOverride;
 import dev.tutti.replication.handover.HandoverException;
 import dev.tutti.replication.handover.HandoverException.Result;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.simulator.Layouts;
-import dev.tutti.simulator.cluster.ClusterLayout;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.model.Atom;
 import dev.tutti.simulator.model.Operation.Outcome;
-import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.simulator.statement.CqlClient;
 import dev.tutti.simulator.statement.FrontEnds;
+import dev.tutti.testkit.junit.ExpectedFailure;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -36,16 +33,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What becomes of the writes of a node that is removed or replaced while it is only cut off. */
-class HandoverTest {
-    private static final int LONG_GRACE_SECONDS = 3_600;
-    private static final Duration DETECTION_TIME = Duration.ofSeconds(6);
-
-    private final List<HandoverException> exits = new ArrayList<>();
-    private Scenario scenario;
-    private SimulatedNode node;
-    private PartitionKey key;
-    private int nodeId;
-
+class HandoverTest extends HandoverScenario {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void handsOverWritesAndDeletesFromBeforeAndAfterItsExclusion(boolean isReplaced) {
@@ -344,73 +332,41 @@ class HandoverTest {
         assertThat(scenario.readAtAll(key)).containsExactly(1, 2);
     }
 
+    @Test
+    @ExpectedFailure("acknowledged write missing")
+    void handsOverOldRowsOfOnlyReplica() {
+        formCluster(Layouts.createFixedLayout(4, 1, 60).withAcceptedDataLoss());
+        writeThroughNode(scenario.createValue(0, 1));
+        scenario.simulation.runFor(Duration.ofSeconds(61));
+        cutOffNode();
+        acceptDataLoss(startReplacement());
+
+        healAndAwaitExit();
+
+        assertThat(scenario.readAtAll(key)).containsExactly(1);
+    }
+
+    @Test
+    @ExpectedFailure("write partly visible")
+    void handsOverNoPartOfBatchWhoseBackdatedCellWasSuperseded() {
+        formCluster(Layouts.createFixedLayout(4, 3, 30));
+        cutOffNode();
+        excludeNode(false);
+        Atom backdatedValue = scenario.createValue(0, 1);
+        scenario.simulation.runFor(Duration.ofMillis(1));
+        writeThroughNode(scenario.createValue(0, 2));
+        scenario.simulation.runFor(Duration.ofSeconds(25));
+        writeThroughNode(backdatedValue, scenario.createValue(1, 3));
+        scenario.simulation.runFor(Duration.ofSeconds(6));
+
+        healAndAwaitExit();
+
+        assertThat(scenario.readAtAll(key)).isNotEqualTo(List.of(3));
+    }
+
     private void changeFactor(int factor) {
         scenario.cluster.apply(
                 new SchemaChange.AlterKeyspace(SimulatedCluster.KEYSPACE, SimulatedCluster.createReplication(factor)));
         scenario.converge();
-    }
-
-    private SimulatedNode startReplacement() {
-        node.markRetired();
-        SimulatedNode replacement = scenario.cluster.addNode(node.getRack());
-        replacement.setReplacedAddress(node.getAddress());
-        scenario.isolateNode(node);
-        replacement.start();
-        return replacement;
-    }
-
-    private void acceptDataLoss(SimulatedNode... replacements) {
-        scenario.simulation.runUntil(replacements[0]::isServing);
-        scenario.simulation.runFor(DETECTION_TIME);
-        for (SimulatedNode replacement : replacements) {
-            scenario.simulation.await(
-                    replacement.call(dataNode -> dataNode.trustDisk(DiskOverride.Mode.ACCEPT_DATA_LOSS)));
-        }
-    }
-
-    private List<SimulatedNode> listReplicas() {
-        int range = Tokens.getRange(
-                key.token(), scenario.cluster.getLatestMetadata().getRangeCount());
-        return scenario.cluster.listNodes(replica ->
-                scenario.cluster.getKeyspace().replicaSets().get(range).isCurrent(replica.getNodeId()));
-    }
-
-    private void formCluster(ClusterLayout layout) {
-        scenario = new Scenario(1, layout);
-        key = scenario.createKey(0);
-        node = listReplicas().getLast();
-        nodeId = node.getNodeId();
-        scenario.cluster.setFailureHandler((_, failure) -> exits.add((HandoverException) failure));
-    }
-
-    private void cutOffNode() {
-        scenario.converge();
-        scenario.isolateNode(node);
-    }
-
-    private void writeThroughNode(Atom... atoms) {
-        assertThat(scenario.write(node, ConsistencyLevel.ONE, key, atoms)).isEqualTo(Outcome.ACKNOWLEDGED);
-    }
-
-    private void excludeNode(boolean isReplaced) {
-        scenario.cluster.getHistory().recordReplicaLoss();
-        node.markRetired();
-        scenario.simulation.runFor(DETECTION_TIME);
-        if (isReplaced) {
-            startReplacement();
-        } else {
-            scenario.cluster.apply(new RingChange.RemoveNode(nodeId));
-        }
-        scenario.converge();
-    }
-
-    private HandoverException healAndAwaitExit() {
-        scenario.simulation.getNetwork().heal();
-        return awaitExit();
-    }
-
-    private HandoverException awaitExit() {
-        scenario.simulation.runUntil(() -> !exits.isEmpty());
-        return exits.removeFirst();
     }
 }

@@ -1,11 +1,13 @@
 package dev.tutti.simulator.scenario.request;
 
+import static dev.tutti.replication.request.ConsistencyLevel.ALL;
 import static dev.tutti.replication.request.ConsistencyLevel.ONE;
 import static dev.tutti.replication.request.ConsistencyLevel.QUORUM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.replication.request.counter.CounterStatistics;
 import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.testkit.junit.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -67,6 +69,25 @@ class CounterAtomicityTest extends CounterScenario {
 
         assertThat(sentWriteCount - writeCount).isGreaterThan(100);
         assertThat(readConverged()).containsExactly(sum);
+    }
+
+    @Test
+    @ExpectedFailure("the statement")
+    void keepsStatementWholeWhoseWriterHasMissedDeleteAndHasNoQuorum() {
+        increment(third, ALL, 1);
+        bypassedNodes = List.of(third);
+        execute(first, QUORUM, "DELETE FROM music.plays" + ROW);
+        first.getMachine().killProcess();
+        second.getMachine().killProcess();
+        scenario.simulation.runFor(Duration.ofMillis(100));
+
+        execute(third, ONE, INCREMENT_BOTH);
+
+        first.start();
+        second.start();
+        bypassedNodes = List.of();
+        scenario.converge();
+        assertThat(readReplica(third, "n, m")).as("the statement").isIn(List.of(), List.of(100, 100));
     }
 
     @Test

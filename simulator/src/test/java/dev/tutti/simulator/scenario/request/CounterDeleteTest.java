@@ -14,6 +14,8 @@ import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.statement.CqlResponse;
+import dev.tutti.testkit.junit.ExpectedFailure;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -58,6 +60,21 @@ class CounterDeleteTest extends CounterScenario {
         assertThat(awaitError(send(third, QUORUM, delete, timestamp + 100))).contains("was not applied");
 
         assertThat(readConverged()).containsExactly(2);
+    }
+
+    @Test
+    @ExpectedFailure("the later increment")
+    void keepsIncrementsWhenSpeculativeAttemptIsOverOneSecondLater() {
+        long timestamp = scenario.getTimestamp();
+        CompletableFuture<CqlResponse> slowResponse = send(second, QUORUM, DELETE, timestamp);
+        scenario.simulation.runFor(Duration.ofMillis(1_200));
+        long speculativeTimestamp = scenario.getTimestamp();
+        assertThat(awaitError(slowResponse)).isEmpty();
+        increment(first, QUORUM, 2);
+
+        var _ = awaitError(send(third, QUORUM, DELETE, speculativeTimestamp));
+
+        assertThat(readConverged()).as("the later increment").containsExactly(2);
     }
 
     @Test

@@ -1,0 +1,24 @@
+package dev.tutti.cluster.metadata;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * The time after a removal or a replacement in which the former disk can still hand over the cells of counters, because
+ * none are folded in its ranges. {@link CounterPolicy#getHandoverEndMicros} ends it.
+ *
+ * @param startMicros the HLC time of the removal or replacement
+ * @param rangeWords the ranges that the disk had in any keyspace, as by {@link BitSet#toLongArray}
+ */
+public record HandoverPeriod(long diskId, long startMicros, List<Long> rangeWords) {
+    public static HandoverPeriod of(long diskId, long startMicros, BitSet ranges) {
+        return new HandoverPeriod(
+                diskId, startMicros, Arrays.stream(ranges.toLongArray()).boxed().toList());
+    }
+
+    public boolean containsRange(int range) {
+        int index = range / Long.SIZE;
+        return index < rangeWords.size() && (rangeWords.get(index) & (1L << range)) != 0;
+    }
+}
