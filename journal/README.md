@@ -209,6 +209,7 @@
 
 ## bugs/cql
 
+- [A timestamp with an abbreviated year was stored in the first century](bugs/cql/abbreviated-year.md)
 - [A conditional batch kept its write to a row that it deleted](bugs/cql/conditional-batch-keeps-deleted-row.md)
 - [Earlier deletes failed a large count](bugs/cql/earlier-deletes-fail-large-count.md)
 - [A row with one element grew with every update](bugs/cql/exact-clustering-growth.md)
@@ -300,6 +301,7 @@
 - [An old Node.js id makes an unrelated PREPARE fail](bugs/drivers/nodejs-old-id-false-type-change.md)
 - [The Node.js driver could not prepare a statement while its control node drained](bugs/drivers/nodejs-prepare-during-drain.md)
 - [Node.js stored values encoded by another type](bugs/drivers/nodejs-wrong-variable-types.md)
+- [A wrong paging state made the Python driver repeat other requests](bugs/drivers/paging-state-closes-connection.md)
 - [Python abandoned a node that had refused a login](bugs/drivers/python-abandons-node.md)
 - [Recipes of the manual lost data](bugs/drivers/recipes-lose-data.md)
 - [A rolling restart failed conditional writes with an unknown outcome](bugs/drivers/restart-fails-conditional-writes.md)
@@ -519,3 +521,4 @@
 - [Commands exited with 0 when their output was lost](bugs/tools/shell-write-error.md)
 - [A line that `SKIPROWS` skipped selected the dialect](bugs/tools/skipped-line-selects-dialect.md)
 - [`verify` reported differences when ranges moved during it](bugs/tools/verify-false-differences-during-move.md)
+- [`tutti verify` reported a dropped column as a difference](bugs/tools/verify-reports-dropped-column.md)

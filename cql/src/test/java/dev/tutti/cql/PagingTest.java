@@ -179,12 +179,12 @@ class PagingTest {
         var bytes = new byte[state.remaining()];
         state.duplicate().get(bytes);
 
-        assertThat(getError("SELECT * FROM t WHERE k = 2", bytes)).startsWith("PROTOCOL_ERROR");
+        assertThat(getError("SELECT * FROM t WHERE k = 2", bytes)).startsWith("INVALID");
         assertThat(getError("SELECT * FROM other", bytes)).startsWith("INVALID").contains("another table");
         for (int index = 0; index < bytes.length; index++) {
             byte[] damaged = bytes.clone();
             damaged[index] ^= 0x40;
-            assertThat(getError("SELECT * FROM t WHERE k = 1", damaged)).startsWith("PROTOCOL_ERROR");
+            assertThat(getError("SELECT * FROM t WHERE k = 1", damaged)).startsWith("INVALID");
         }
     }
 

@@ -314,6 +314,16 @@ class ReadWriteTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"24-01-01", "01-02-03", "15-03-24 10:00:00"})
+    void refusesTimestampWithAbbreviatedYear(String text) {
+        client.run("CREATE TABLE z (k int PRIMARY KEY, v timestamp)");
+
+        assertThat(client.getError("INSERT INTO z (k, v) VALUES (1, '" + text + "')"))
+                .startsWith("INVALID")
+                .contains("yyyy-mm-dd");
+    }
+
+    @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             k IN (1, 2) AND token(k) <= MIN                                    | 0
             k = 1 AND token(k) < MIN                                           | 0

@@ -50,7 +50,6 @@ record PagingState(PartitionKey key, byte[] boundary, int partitionRowCount, int
                     input.readVarInt(),
                     input.readVarInt());
             verifyChecksum(encoded, input);
-            // A schema change gives Invalid, because the Python driver closes its connection after a ProtocolError.
             if (tableTag != table.getUuidHash()) {
                 throw CqlException.invalid("The paging state belongs to another table, or " + table
                         + " was created again; repeat the query from its first page");
@@ -75,7 +74,8 @@ record PagingState(PartitionKey key, byte[] boundary, int partitionRowCount, int
         }
     }
 
+    /** After a ProtocolError, the Python driver would close its connection and repeat the other requests on it. */
     static CqlException createInvalidError(String cause) {
-        return CqlException.protocol("Invalid value for the paging state: " + cause);
+        return CqlException.invalid("Invalid value for the paging state: " + cause);
     }
 }

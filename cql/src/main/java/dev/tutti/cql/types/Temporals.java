@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses the constants of timestamp, date and time. Methods throw the JDK's exceptions for invalid text. */
 public final class Temporals {
-    private static final String DATE = "(?<year>[+-]?\\d{1,9})-(?<month>\\d{1,2})-(?<day>\\d{1,2})";
+    private static final String DATE = "(?<year>[+-]?\\d{4,9})-(?<month>\\d{1,2})-(?<day>\\d{1,2})";
     private static final String TIME =
             "(?<hour>\\d{1,2}):(?<minute>\\d{1,2})(?::(?<second>\\d{1,2})(?:\\.(?<fraction>\\d{1,9}))?)?";
     private static final Pattern INTEGER_PATTERN = Pattern.compile("-?\\d++");

@@ -81,7 +81,7 @@ final class ReplicaComparison {
                 Long.MAX_VALUE,
                 getNowSeconds(),
                 cutoff.maxHlcTime(),
-                table.droppedColumnIds(),
+                getDroppedColumnIds(),
                 shard.loop().getRandom().nextLong());
         return Futures.collect(replicas.stream()
                         .map(replica -> DigestPolling.fetchPage(shard.loop(), shard.rpc(), replica, request))
@@ -135,7 +135,7 @@ final class ReplicaComparison {
 
     private CompletableFuture<Boolean> checkIdentical(PartitionKey key) {
         ReadCommand allAtoms = new ReadCommand(key, List.of(RowSlice.ALL), false, Integer.MAX_VALUE, getNowSeconds())
-                .withVisibility(table.droppedColumnIds(), Long.MIN_VALUE);
+                .withVisibility(getDroppedColumnIds(), Long.MIN_VALUE);
         return new PartitionRecheck(shard, replicas, cutoff, allAtoms).checkIdentical();
     }
 
@@ -143,6 +143,12 @@ final class ReplicaComparison {
         return VerifyReport.ofDifference("table " + table.name() + ", token " + key.token() + ", key 0x"
                 + HexFormat.of().formatHex(key.bytes()) + " differs among "
                 + replicas.stream().map(Endpoint::address).toList());
+    }
+
+    /** Those of the latest epoch, since a replica's compaction may remove a column's cells as soon as it is dropped. */
+    private List<Integer> getDroppedColumnIds() {
+        return Objects.requireNonNullElse(shard.metadata().refresh().getTable(table.id()), table)
+                .droppedColumnIds();
     }
 
     private long getNowSeconds() {

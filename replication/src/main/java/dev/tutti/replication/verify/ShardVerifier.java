@@ -38,8 +38,11 @@ public final class ShardVerifier {
         var digests = new DigestPolling(
                 shard.loop(),
                 request -> DigestScan.computePage(shard, request)
-                        .thenApply(page -> requireMembership(
-                                page, request.tableId(), BitSet.valueOf(request.rangeWords()).stream())));
+                        .thenApply(page -> requireComparable(
+                                page,
+                                request.tableId(),
+                                request.hiddenColumnIds(),
+                                BitSet.valueOf(request.rangeWords()).stream())));
         shard.rpc().register(VerifyProtocol.DIGEST, (_, request) -> digests.answerRequest(request));
         shard.rpc().register(VerifyProtocol.READ, (_, command) -> readLocally(command));
     }
@@ -89,13 +92,17 @@ public final class ShardVerifier {
                         && !groupOwnRanges(compared, keyspaceId).equals(groupOwnRanges(latest, keyspaceId)));
     }
 
-    /** Returns an answer that has been read, unless its rows may have been discarded before or during the read. */
-    private <T> T requireMembership(T answer, int tableId, IntStream ranges) {
+    /** Returns an answer that has been read, unless its rows or cells may have been discarded before or during the read. */
+    private <T> T requireComparable(T answer, int tableId, List<Integer> hiddenColumnIds, IntStream ranges) {
         ClusterMetadata metadata = shard.metadata().get();
         if (metadata.isTableDropped(tableId)) {
             throw new IllegalStateException("tableId=" + tableId + " was dropped or truncated during the comparison");
         }
         TableMetadata table = metadata.getTable(tableId);
+        if (table != null && !hiddenColumnIds.containsAll(table.droppedColumnIds())) {
+            throw new IllegalStateException(
+                    "a column of table " + table.name() + " was dropped during the comparison; retry");
+        }
         int nodeId = shard.cluster().getLocalNodeId();
         if (table != null
                 && !ranges.allMatch(range ->
@@ -131,7 +138,7 @@ public final class ShardVerifier {
         shard.storage().read(command, ReadCallback.completing(answer));
         int range =
                 Tokens.getRange(command.key().token(), shard.metadata().get().getRangeCount());
-        return answer.thenApply(
-                result -> requireMembership(result, command.key().tableId(), IntStream.of(range)));
+        return answer.thenApply(result ->
+                requireComparable(result, command.key().tableId(), command.hiddenColumnIds(), IntStream.of(range)));
     }
 }

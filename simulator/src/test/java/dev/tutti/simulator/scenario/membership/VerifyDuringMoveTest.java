@@ -7,7 +7,10 @@ import dev.tutti.replication.DataNode;
 import dev.tutti.replication.verify.VerifyReport;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.scenario.Scenario;
+import dev.tutti.testkit.simulation.SimulatedNetwork;
+import dev.tutti.testkit.simulation.SimulatedNetwork.Message;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -36,5 +39,30 @@ class VerifyDuringMoveTest {
 
         assertThat(report.differences()).isEmpty();
         assertThat(report.failures()).isNotEmpty().allMatch(failure -> failure.contains("ranges moved"));
+    }
+
+    @Test
+    void reportsNoDifferenceInColumnThatIsDroppedMeanwhile() {
+        var scenario = new Scenario(1, 3, 3);
+        for (int index = 0; index < KEY_COUNT; index++) {
+            scenario.writeToAll(scenario.createKey(index), scenario.createValue(0, 1));
+        }
+        scenario.converge();
+        var heldRequests = new ArrayList<Message>();
+        SimulatedNetwork network = scenario.simulation.getNetwork();
+        network.setDropFilter(message -> message.getRpcMethod().equals("verify.digest") && heldRequests.add(message));
+        CompletableFuture<VerifyReport> verification = scenario.getNode(0).call(DataNode::verify);
+        scenario.simulation.runUntil(() -> !heldRequests.isEmpty());
+        scenario.cluster.apply(new SchemaChange.DropColumns(
+                SimulatedCluster.KEYSPACE, SimulatedCluster.TABLES.getFirst(), List.of("first"), false));
+        scenario.simulation.runFor(Duration.ofMillis(200));
+        scenario.compact(scenario.getNode(1));
+        network.setDropFilter(_ -> false);
+        heldRequests.forEach(network::deliver);
+
+        assertThat(scenario.simulation.await(verification).differences()).isEmpty();
+        VerifyReport repetition = scenario.simulation.await(scenario.getNode(0).call(DataNode::verify));
+        assertThat(repetition.differences()).isEmpty();
+        assertThat(repetition.failures()).isEmpty();
     }
 }
