@@ -72,6 +72,7 @@
 - [Reads as plan, load and merge](design/read-plan.md)
 - [Reads of partitions that are being written](design/read-repair.md)
 - [Options rejected before the first line of code](design/rejected-options.md)
+- [Detecting a driver's repetition of a statement](design/repeated-statements.md)
 - [Excluding an absent replica](design/replica-exclusion.md)
 - [The state of a replica](design/replica-state.md)
 - [The coordinator](design/request-path.md)
@@ -212,6 +213,7 @@
 - [A timestamp with an abbreviated year was stored in the first century](bugs/cql/abbreviated-year.md)
 - [A conditional batch kept its write to a row that it deleted](bugs/cql/conditional-batch-keeps-deleted-row.md)
 - [Earlier deletes failed a large count](bugs/cql/earlier-deletes-fail-large-count.md)
+- [Equal appends of one Java session were acknowledged and lost](bugs/cql/equal-appends-lost.md)
 - [A row with one element grew with every update](bugs/cql/exact-clustering-growth.md)
 - [Updates of other columns fail a large response that selects an inexact key](bugs/cql/exact-clustering-reports-change.md)
 - [The result of a failed condition differed from Cassandra's](bugs/cql/failed-condition-result.md)
@@ -221,6 +223,7 @@
 - [A column change between two pages put values under the wrong names](bugs/cql/paging-wrong-columns.md)
 - [Reads of a small column failed while the row's large set was being replaced](bugs/cql/read-failure-large-set.md)
 - [Removed collection elements blocked all conditional writes to a small row](bugs/cql/removed-elements-block-conditions.md)
+- [A repeated list replacement doubled the list](bugs/cql/repeated-list-replacement.md)
 - [A live row was missing from count(*), DISTINCT and narrow SELECTs](bugs/cql/row-missing-exact-clustering.md)
 - [Steady expiries starved a partition's conditional statements](bugs/cql/steady-expiry-starves-conditions.md)
 - [`requests.timeout` applied per attempt](bugs/cql/timeout-per-attempt.md)
@@ -303,6 +306,7 @@
 - [Node.js stored values encoded by another type](bugs/drivers/nodejs-wrong-variable-types.md)
 - [A wrong paging state made the Python driver repeat other requests](bugs/drivers/paging-state-closes-connection.md)
 - [Python abandoned a node that had refused a login](bugs/drivers/python-abandons-node.md)
+- [The Python driver's retries applied increments twice](bugs/drivers/python-repeats-statements.md)
 - [Recipes of the manual lost data](bugs/drivers/recipes-lose-data.md)
 - [A rolling restart failed conditional writes with an unknown outcome](bugs/drivers/restart-fails-conditional-writes.md)
 - [Tutti's own events made drivers abort running requests](bugs/drivers/ring-change-aborts-requests.md)
@@ -408,6 +412,7 @@
 - [A cut-off node acknowledged writes that a successful change had voided](bugs/schema/cut-off-node-old-schema.md)
 - [The output of DESCRIBE could not be run after ALTER](bugs/schema/describe-not-replayable.md)
 - [A repeated DROP IF EXISTS succeeded before the drop was in force](bugs/schema/drop-if-exists-not-in-force.md)
+- [INSERT JSON prevented dropping a column that it did not write](bugs/schema/json-blocks-column-drop.md)
 - [A TRUNCATE whose coordinator died deleted later writes](bugs/schema/late-truncate.md)
 - [Keyspaces with many ranges exhausted every heap](bugs/schema/many-keyspaces.md)
 - [One TRUNCATE of the Python driver took effect twice](bugs/schema/repeated-truncate.md)

@@ -13,7 +13,8 @@ and `SET l = [1, 2]` twice at one timestamp gives four elements.
 | A UUID from the coordinator | Retries duplicate |
 | (write timestamp, position) | Two appends of one microsecond overwrite each other. An application that writes everything with one `USING TIMESTAMP` loses its order |
 | (request timestamp, position of the element, hash of the request) | The first design. A replacement that is repeated with `USING TIMESTAMP` has another request timestamp, and still duplicates. Two requests of one microsecond interleave their elements |
-| (section, request timestamp, position of the operation, hash of its elements, index) | **Chosen** |
+| (section, request timestamp, position of the operation, hash of its elements, index) | The second design. Its hash took equal appends for retries, and its position made a regrouped replacement duplicate |
+| The same with a random nonce in place of an append's hash, and without the position in a replacement | **Chosen**; see [below](#no-path-identifies-a-retry) |
 
 A replacement has a section of its own between the prepends and the appends, and no time. Its tombstone already removes what
 preceded it, so its elements need no order among requests. Repeating it gives the same paths, and no later append can sort before it,
@@ -32,6 +33,21 @@ The Python driver and gocql send no id. They first shared one hash, on the guess
 of one gocql session then lost 25 to 43 of 19,200 equal appends, and four Python processes 15 of 32,000. Nothing else in their frames identifies
 a retry: it may use another connection, node and stream. A request without an id therefore gets a random hash. Its retry duplicates,
 as in Cassandra, which takes a fault. The loss took none.
+
+## No path identifies a retry
+
+A `CLIENT_ID` does not make timestamps unique either: [two threads of one Java session](../bugs/cql/equal-appends-lost.md) can read the same microsecond.
+Every append therefore has a random nonce, and retries are [detected elsewhere](repeated-statements.md).
+
+A replacement must have the same paths [in any request](../bugs/cql/repeated-list-replacement.md), so it has no position. Timestamp and index alone would merge `[1, 2, 3]` and `[9]` into `[9, 2, 3]`, so it keeps its hash.
+
+| Within one batch and list | Choice | Rejected |
+|---|---|---|
+| An append, and then a replacement | The append moves before the replacements' section | Moving the replacement, which then duplicates if it is repeated alone. Putting it first, which Cassandra does not |
+| A replacement and an edit by index or value | The replacement gets the paths of an append, since the edit writes to a stored element's path | Moving the edit, which the replica of a conditional write would have to do too |
+| Two replacements | They are ordered by hash, and equal ones are merged | Cassandra's order needs a position. It is the only difference in 1,763 random statements and batches, 9 of which had it |
+
+The first two need to know a later operation. Such a batch is evaluated twice. Rewriting the encoded rows was rejected, because an edit of the same statement holds copies of them.
 
 ## Operations that read
 

@@ -3,7 +3,7 @@
 import sys
 from typing import Any, Callable
 
-from cassandra import ConsistencyLevel
+from cassandra import ConsistencyLevel, WriteTimeout
 from cassandra.cluster import Cluster
 from cassandra.connection import ConnectionShutdown
 from cassandra.query import SimpleStatement
@@ -18,15 +18,21 @@ class FailingConnection(Cluster.connection_class):  # type: ignore[misc]
         if getattr(message, "query", None) != INCREMENT or FailingConnection.has_failed:
             return super().send_msg(message, request_id, cb, **options)
         FailingConnection.has_failed = True
-        # The driver passes this error to each request of a connection that breaks.
-        return super().send_msg(message, request_id, lambda _: cb(ConnectionShutdown("response lost")), **options)
+
+        def break_connection(_: Any) -> None:
+            # The driver closes a connection that breaks, and passes this error to each of its requests.
+            error = ConnectionShutdown("response lost")
+            self.defunct(error)
+            cb(error)
+
+        return super().send_msg(message, request_id, break_connection, **options)
 
 
 with Cluster([sys.argv[1]], connection_class=FailingConnection) as cluster:
     session = cluster.connect(wait_for_all_pools=True)
     try:
         session.execute(SimpleStatement(INCREMENT, consistency_level=ConsistencyLevel.ALL, is_idempotent=False))
-    except ConnectionShutdown as error:
+    except WriteTimeout as error:
         print(error)
     assert FailingConnection.has_failed
 print("a response was lost")

@@ -19,6 +19,7 @@ import dev.tutti.core.data.RowMerger;
 import dev.tutti.core.data.RowSlice;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.cql.write.ProgramEvaluator;
+import dev.tutti.replication.request.ClientAttempt;
 import dev.tutti.replication.request.ClockDependency;
 import dev.tutti.replication.request.ConditionEvaluator;
 import dev.tutti.replication.request.ConditionalUpdate;
@@ -317,6 +318,16 @@ final class InMemoryDataService implements DataService {
 
     Duration getLastForwardedAge() {
         return lastForwardedAge;
+    }
+
+    @Override
+    public void detectRepeat(
+            PartitionKey key,
+            long fingerprint,
+            ClientAttempt attempt,
+            ConsistencyLevel consistency,
+            RequestCallback<Boolean> callback) {
+        callback.onSuccess(false);
     }
 
     @Override

@@ -15,10 +15,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ListTest {
     private static final String ROW = " WHERE k = 1 AND c = 1";
@@ -103,13 +105,59 @@ class ListTest {
     }
 
     @Test
-    void addsNoDuplicateWhenRequestIsRepeatedWithItsTimestamp() {
+    void keepsEqualAppendsOfOneMicrosecondFromOneClient() {
         long timestamp = node.data.generateTimestamp();
-        for (int attempt = 0; attempt < 2; attempt++) {
-            runAt(connectWithId("first"), timestamp, "UPDATE ks.t SET l = l + [3, 3], l = [0] + l" + ROW);
+        for (int index = 0; index < 2; index++) {
+            runAt(connectWithId("first"), timestamp, "UPDATE ks.t SET l = l + [3, 4], l = [0] + l" + ROW);
         }
 
-        assertThat(selectList()).isEqualTo("[0,1,2,1,3,3]");
+        assertThat(selectList()).isEqualTo("[0,0,1,2,1,3,4,3,4]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "UPDATE t SET l = [7] WHERE k = 2 AND c = 1",
+                "UPDATE t SET l = l + [7] WHERE k = 2 AND c = 1",
+                "UPDATE t SET l = l + [7] WHERE k = 1 AND c = 2",
+                "UPDATE t SET s = s + [] WHERE k = 1",
+                "UPDATE t SET l = [5, 6]" + ROW
+            })
+    void addsNoDuplicateWhenReplacementIsRepeatedInAnotherRequest(String precedingStatement) {
+        String using = " USING TIMESTAMP " + node.data.generateTimestamp();
+        client.run("BEGIN UNLOGGED BATCH" + using + " " + precedingStatement + "; UPDATE t SET l = [5, 6]" + ROW
+                + " APPLY BATCH");
+        client.run("UPDATE t" + using + " SET s = s + [8], l = [5, 6]" + ROW);
+        client.run("UPDATE t" + using + " SET l = [5, 6] WHERE k IN (0, 1) AND c IN (0, 1)");
+
+        assertThat(selectList()).isEqualTo("[5,6]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", " IF EXISTS"})
+    void keepsOrderOfAppendsAroundReplacementInBatch(String condition) {
+        client.run(Stream.of("l = [2] + l", "l += [3]", "l += [4]", "l = [5, 6]", "l += [7]")
+                .map(assignment -> "UPDATE t SET " + assignment + ROW)
+                .collect(Collectors.joining("; ", "BEGIN BATCH ", condition + " APPLY BATCH")));
+        String timestamp =
+                client.select("SELECT writetime(l) FROM t" + ROW).getFirst().split("[\\[,]", -1)[1];
+        client.run("UPDATE t USING TIMESTAMP " + timestamp + " SET l = [5, 6]" + ROW);
+
+        assertThat(selectList()).isEqualTo("[2,3,4,5,6,7]");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            l = [1, 2, 1, 4] | l[3] = 7 | [7,1,2,1,4]
+            l[3] = 7 | l = [5] | [7,5]
+            l = [1, 2, 1] | l -= [2] | [1,2,1]
+            l += [3], l += [9], l -= [9] | l = [5] | [3,5]
+            """)
+    void editsStoredElementsInBatchThatAlsoReplacesList(String first, String second, String expectedList) {
+        client.run("UPDATE t SET l += [4]" + ROW);
+        client.run("BEGIN BATCH UPDATE t SET " + first + ROW + "; UPDATE t SET " + second + ROW + " APPLY BATCH");
+
+        assertThat(selectList()).isEqualTo(expectedList);
     }
 
     @Test

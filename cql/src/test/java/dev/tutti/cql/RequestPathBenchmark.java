@@ -11,12 +11,14 @@ import com.sun.management.ThreadMXBean;
 import dev.tutti.cluster.time.RequestTime;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.RowMerger;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.cql.protocol.Frame;
 import dev.tutti.cql.types.Values;
+import dev.tutti.replication.request.ClientAttempt;
 import dev.tutti.replication.request.ClockDependency;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.DataService;
@@ -156,6 +158,16 @@ final class RequestPathBenchmark implements DataService, ClientChannel {
             @Nullable ReplicaBinding binding,
             RequestCallback<ReadResult> callback) {
         callback.onSuccess(result);
+    }
+
+    @Override
+    public void detectRepeat(
+            PartitionKey key,
+            long fingerprint,
+            ClientAttempt attempt,
+            ConsistencyLevel consistency,
+            RequestCallback<Boolean> callback) {
+        callback.onSuccess(false);
     }
 
     @Override

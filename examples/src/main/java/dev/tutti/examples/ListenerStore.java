@@ -173,12 +173,10 @@ public final class ListenerStore {
         return row;
     }
 
-    /** The fixed default timestamp lets Tutti recognize the driver's retries of this append. */
+    /** Makes one attempt, because a repeated append could add its track twice. */
     public void appendToQueue(String listener, String track) {
-        session.execute(
-                bind("UPDATE example.play_queues SET tracks = tracks + ? WHERE listener = ?", List.of(track), listener)
-                        .setQueryTimestamp(generateTimestamp())
-                        .setIdempotent(true));
+        session.execute(bind(
+                "UPDATE example.play_queues SET tracks = tracks + ? WHERE listener = ?", List.of(track), listener));
     }
 
     public List<String> readQueue(String listener) {

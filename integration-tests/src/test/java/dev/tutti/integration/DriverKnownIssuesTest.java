@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** The open bugs of stock drivers that docs/develop/drivers.md lists. Each test asserts the correct behavior. */
+/** The open bugs of stock drivers that docs/develop/drivers.md lists. Each test asserts the correct behavior, and one that Tutti works around passes. */
 class DriverKnownIssuesTest {
     @Test
     @ExpectedFailure("schema refresh after the restart")
@@ -36,7 +36,6 @@ class DriverKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure("total after one increment")
     void pythonDriverRepeatsNoIncrementAfterLostResponse() throws Exception {
         DriverTest.requireInstalled(DriverTest.PYTHON_DRIVER);
         requireSingleIncrement("python", "/usr/bin/python3", "lost_response.py");

@@ -9,6 +9,7 @@ import dev.tutti.simulator.fault.LongStall;
 import dev.tutti.simulator.model.History;
 import dev.tutti.simulator.statement.AdditionWorkload;
 import dev.tutti.simulator.statement.ClientClockWorkload;
+import dev.tutti.simulator.statement.EqualListWriteWorkload;
 import dev.tutti.simulator.statement.LargeResponseWorkload;
 import dev.tutti.simulator.statement.StatementWorkload;
 import dev.tutti.simulator.trace.Trace;
@@ -87,9 +88,11 @@ public final class SeededRun {
                 Duration.ofMillis(random.nextInt(25, 150)));
         workload.start();
         var additions = new AdditionWorkload(cluster, profile != FaultProfile.TIMED_PROOFS);
+        var equalListWrites = new EqualListWriteWorkload(cluster, profile != FaultProfile.TIMED_PROOFS);
         boolean runsAdditions = random.nextInt(3) == 0;
         if (runsAdditions) {
             additions.start();
+            equalListWrites.start();
         }
         var batches = new BatchWorkload(cluster);
         // With timed disk proofs, a restored image can lose an entry that a majority had.
@@ -136,6 +139,7 @@ public final class SeededRun {
         transactions.stop();
         largeResponses.stop();
         additions.stop();
+        equalListWrites.stop();
         batches.stop();
         recovery.requireConvergence();
         largeResponses.requireRecovery();
@@ -149,6 +153,7 @@ public final class SeededRun {
         }
         if (runsAdditions) {
             additions.requireRecovery();
+            equalListWrites.requireRecovery();
         }
         if (runsBatches) {
             batches.requireRecovery();

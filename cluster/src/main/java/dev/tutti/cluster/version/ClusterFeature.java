@@ -16,7 +16,9 @@ public enum ClusterFeature {
     OMITTED_ELEMENT_TOMBSTONES(6),
 
     /** Purging waits for the entries of logged batches, so a replay may write timestamps of any age. */
-    UNLIMITED_BATCH_REPLAYS(6);
+    UNLIMITED_BATCH_REPLAYS(6),
+    /** Replicas remember the recent attempts of statements that are not idempotent. */
+    REPEAT_DETECTION(6);
 
     private final int minProtocolVersion;
 

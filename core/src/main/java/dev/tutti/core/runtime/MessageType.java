@@ -16,5 +16,8 @@ public enum MessageType {
     CLOCK_RESPONSE,
     /** Asks the coordinator of a forwarded statement whether it still waits. */
     ORIGIN_REQUEST,
-    ORIGIN_RESPONSE
+    ORIGIN_RESPONSE,
+    /** Records an attempt of a statement that is not idempotent, and asks for equal ones. */
+    REGISTRATION_REQUEST,
+    REGISTRATION_RESPONSE
 }

@@ -232,6 +232,7 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
         codec.selectCompression(options.get(COMPRESSION_OPTION));
         driver = DriverProfile.fromStartupOptions(options);
         session.setClientId(options.get("CLIENT_ID"));
+        session.setRepeatsAnyStatement(driver.repeatsAnyStatement());
         if (driver.connectsToDrainingNodes()) {
             service.addAliasedConnection(this);
         } else if (shard.getCluster()

@@ -65,6 +65,11 @@ public enum DriverProfile {
         return this == PYTHON;
     }
 
+    /** See {@link Session#repeatsAnyStatement}. */
+    public boolean repeatsAnyStatement() {
+        return this == PYTHON;
+    }
+
     /** Returns whether the driver is known to name the values of each page by that page's columns. */
     public boolean readsColumnsOfEachPage() {
         return this == JAVA || this == EARLY_JAVA_4 || this == NODE_JS;

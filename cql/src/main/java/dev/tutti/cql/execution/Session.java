@@ -15,6 +15,7 @@ import dev.tutti.cql.system.RingView;
 import dev.tutti.cql.trace.StatementTrace;
 import dev.tutti.cql.types.Values;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ public final class Session {
     private final ClientCounter counter;
     private final ResultQueue smallResults;
     private final ResultQueue largeResults;
+    private final AtomicBoolean isConnected = new AtomicBoolean(true);
     private @Nullable String keyspaceName;
     private RingView ringView = RingView.DEFAULT;
     private UnaryOperator<RingView> peerViewMapper = UnaryOperator.identity();
@@ -40,6 +42,7 @@ public final class Session {
     private int inFlightCount;
     private boolean hasAccessedData;
     private boolean readsColumnsOfEachPage;
+    private boolean repeatsAnyStatement;
     private @Nullable Long clientHash;
 
     /** The role that logged in; null if the client has every right without one. */
@@ -83,6 +86,20 @@ public final class Session {
         return clientHash;
     }
 
+    /** Returns whether the driver repeats even a statement that is not idempotent, with the same default timestamp. */
+    public boolean repeatsAnyStatement() {
+        return repeatsAnyStatement;
+    }
+
+    public void setRepeatsAnyStatement(boolean newRepeatsAnyStatement) {
+        repeatsAnyStatement = newRepeatsAnyStatement;
+    }
+
+    /** Returns a flag for other threads, which is true until {@link #close}. */
+    public AtomicBoolean getConnectedFlag() {
+        return isConnected;
+    }
+
     public ResponseWriter getResponses() {
         return responses;
     }
@@ -98,6 +115,7 @@ public final class Session {
 
     /** Discards all later responses, and drops the statements that have not started. */
     public void close() {
+        isConnected.set(false);
         responses.close();
         smallResults.close();
         largeResults.close();

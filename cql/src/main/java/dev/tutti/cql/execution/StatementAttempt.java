@@ -127,6 +127,10 @@ public final class StatementAttempt {
         values = newValues;
     }
 
+    public byte[] @Nullable [] getValues() {
+        return values;
+    }
+
     public byte @Nullable [] getValue(int variableIndex) {
         return values[variableIndex];
     }

@@ -11,6 +11,7 @@ import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.cql.protocol.Frame;
 import dev.tutti.cql.protocol.QueryOptions;
 import dev.tutti.cql.trace.TraceRecorder;
+import dev.tutti.replication.request.ClientAttempt;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -47,6 +48,7 @@ public final class StatementContext {
     private boolean hasPassedClockCheck;
     private WriteGate.@Nullable Delayed lastDelay;
     private @Nullable TraceRecorder trace;
+    private @Nullable ClientAttempt clientAttempt;
 
     /** @param waitNanos the time that the request has spent at the {@link AdmissionGate} */
     public StatementContext(Session session, int streamId, long waitNanos) {
@@ -77,6 +79,16 @@ public final class StatementContext {
     /** Returns null unless the request is traced. */
     public @Nullable TraceRecorder getTrace() {
         return trace;
+    }
+
+    /** Returns null unless the request has been found to repeat no other. */
+    public @Nullable ClientAttempt getClientAttempt() {
+        return clientAttempt;
+    }
+
+    /** Has the response recorded in newClientAttempt. */
+    public void setClientAttempt(ClientAttempt newClientAttempt) {
+        clientAttempt = newClientAttempt;
     }
 
     public void setOptions(QueryOptions newOptions) {
@@ -186,6 +198,14 @@ public final class StatementContext {
     }
 
     void finish(@Nullable ErrorCode error) {
+        if (clientAttempt != null) {
+            clientAttempt.recordOutcome(
+                    switch (error) {
+                        case null -> ClientAttempt.Outcome.SUCCEEDED;
+                        case WRITE_TIMEOUT, WRITE_FAILURE, SERVER_ERROR -> ClientAttempt.Outcome.UNKNOWN;
+                        default -> ClientAttempt.Outcome.REFUSED;
+                    });
+        }
         if (trace != null) {
             trace.finish(options, error);
         }

@@ -2,8 +2,10 @@ package dev.tutti.cql.trace;
 
 import dev.tutti.cluster.time.RequestTime;
 import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
+import dev.tutti.replication.request.ClientAttempt;
 import dev.tutti.replication.request.ClockDependency;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.DataService;
@@ -98,6 +100,17 @@ public record TracingDataService(DataService delegate, RequestTrace trace) imple
                 consistency,
                 new TracingCallback<>(
                         trace, callback, page -> "Scanned " + page.partitions().size() + " partitions"));
+    }
+
+    @Override
+    public void detectRepeat(
+            PartitionKey key,
+            long fingerprint,
+            ClientAttempt attempt,
+            ConsistencyLevel consistency,
+            RequestCallback<Boolean> callback) {
+        trace.recordEvent("Asking the replicas of token " + key.token() + " for earlier attempts of the request");
+        delegate.detectRepeat(key, fingerprint, attempt, consistency, callback);
     }
 
     @Override

@@ -71,10 +71,20 @@ public final class BatchPlan implements Plan {
 
     /** Executes the statements of a BATCH request, each of which has its own values. */
     public static void executeAll(StatementAttempt attempt, BatchType type, List<BoundStatement> entries) {
-        var write = new WriteExecution(attempt, type == BatchType.LOGGED, createConditional(attempt, entries));
         if (!entries.isEmpty() && entries.getFirst().plan() instanceof ModificationPlan first) {
             attempt.getContext().describe(RequestKind.WRITE, first.getBatchDescription());
         }
+        WriteExecution write = evaluateEntries(attempt, type, entries, null);
+        (write.needsSecondEvaluation() ? evaluateEntries(attempt, type, entries, write) : write).start();
+    }
+
+    private static WriteExecution evaluateEntries(
+            StatementAttempt attempt,
+            BatchType type,
+            List<BoundStatement> entries,
+            @Nullable WriteExecution firstEvaluation) {
+        WriteExecution write =
+                createWrite(attempt, type == BatchType.LOGGED, createConditional(attempt, entries), firstEvaluation);
         for (BoundStatement entry : entries) {
             if (!(entry.plan() instanceof ModificationPlan modification)) {
                 throw CqlException.invalid("Only INSERT, UPDATE and DELETE are allowed in a batch");
@@ -84,7 +94,19 @@ public final class BatchPlan implements Plan {
             attempt.setValues(entry.values());
             modification.addMutations(attempt, QueryOptions.NO_TIMESTAMP, write);
         }
-        write.start();
+        return write;
+    }
+
+    private static WriteExecution createWrite(
+            StatementAttempt attempt,
+            boolean isLogged,
+            @Nullable ConditionalWrite conditional,
+            @Nullable WriteExecution firstEvaluation) {
+        var write = new WriteExecution(attempt, isLogged, conditional);
+        if (firstEvaluation != null) {
+            write.inheritFrom(firstEvaluation);
+        }
+        return write;
     }
 
     private static @Nullable ConditionalWrite createConditional(
@@ -114,12 +136,20 @@ public final class BatchPlan implements Plan {
 
     @Override
     public void execute(StatementAttempt attempt) {
-        var write = new WriteExecution(
-                attempt, isLogged, isConditional ? new ConditionalWrite(attempt, statements.getFirst(), true) : null);
+        WriteExecution write = evaluateStatements(attempt, null);
+        (write.needsSecondEvaluation() ? evaluateStatements(attempt, write) : write).start();
+    }
+
+    private WriteExecution evaluateStatements(StatementAttempt attempt, @Nullable WriteExecution firstEvaluation) {
+        WriteExecution write = createWrite(
+                attempt,
+                isLogged,
+                isConditional ? new ConditionalWrite(attempt, statements.getFirst(), true) : null,
+                firstEvaluation);
         long timestamp = attributes.evaluateTimestamp(attempt, QueryOptions.NO_TIMESTAMP);
         for (ModificationPlan statement : statements) {
             statement.addMutations(attempt, timestamp, write);
         }
-        write.start();
+        return write;
     }
 }

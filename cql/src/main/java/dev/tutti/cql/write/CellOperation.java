@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 interface CellOperation {
     Column column();
 
+    /** Returns the value or operand. If it is unset, the operation writes nothing. */
+    Term term();
+
     void write(StatementAttempt attempt, CellWriter cells);
 
     /** Returns whether applying the operation twice within a request differs from applying it once. */

@@ -24,7 +24,10 @@ sealed interface ListOperation extends CellOperation {
             if (list == null) {
                 return;
             }
-            byte[] prefix = cells.write().createListPathPrefix(section, list);
+            // The time is the request's even with USING TIMESTAMP, so that appends keep the order in which they were
+            // sent.
+            WriteExecution write = cells.write();
+            byte[] prefix = write.getListPaths().createPrefix(section, column.id(), write.getDefaultTimestamp(), list);
             var input = new ByteReader(list);
             for (int index = 0, count = input.readInt(); index < count; index++) {
                 cells.writeCell(column.id(), ListPaths.createPath(prefix, index), Wire.readBytes(input));
@@ -35,7 +38,7 @@ sealed interface ListOperation extends CellOperation {
 
         @Override
         public boolean isCumulative() {
-            return true;
+            return section != ListPaths.Section.REPLACED;
         }
     }
 
@@ -53,6 +56,7 @@ sealed interface ListOperation extends CellOperation {
             byte[] value = term.evaluate(attempt);
             if (!Wire.isUnset(value)) {
                 int elementIndex = Bytes.getInt(indexValue, 0);
+                cells.write().getListPaths().recordEdit(column.id());
                 cells.write()
                         .getListEdits()
                         .add(value == null ? 0 : value.length, new ListEdit.SetAtIndex(column, elementIndex, value));
@@ -66,6 +70,7 @@ sealed interface ListOperation extends CellOperation {
         public void write(StatementAttempt attempt, CellWriter cells) {
             byte[] list = term.evaluate(attempt);
             if (list != null && !Wire.isUnset(list)) {
+                cells.write().getListPaths().recordEdit(column.id());
                 cells.write().getListEdits().add(list.length, new ListEdit.RemoveValues(column, list));
             }
         }

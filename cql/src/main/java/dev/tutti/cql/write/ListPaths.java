@@ -1,21 +1,31 @@
 package dev.tutti.cql.write;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.data.PartitionKey;
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Assigns the paths of the list elements that one request adds. A list is its elements in the order of their paths:
  *
  * <pre>
- * section   1 byte    prepended, replaced or appended
- * time      8 bytes   absent in a replacement; inverted in a prepend
- * position  1 or 5    of the operation within the request; inverted in a prepend
- * hash      8 bytes   of the operation's elements and, except in a replacement, of the client
- * index     1 or 5    of the element within the operation
+ * prepend                       PREPENDED  ~time  ~position  nonce            index
+ * append before a replacement   REPLACED   0      0 (8 bytes) position nonce  index
+ * replacement                   REPLACED   0      hash of the elements        index
+ * append                        APPENDED   time   position   nonce            index
  * </pre>
  *
- * A path depends on no node and no clock but the client's, so a repeated request of an identified client overwrites
- * its own cells. See journal/design/list-paths.md. Confined to the shard's loop.
+ * position counts the operations of the request, and index the elements of an operation. The nonce is random, so no two
+ * requests share the cell of an appended element. The paths of a replacement depend only on its elements, so repeating it
+ * overwrites the same cells, unless a request also edits that list. See journal/design/list-paths.md. Confined to the shard's loop.
  */
 final class ListPaths {
     /** Where an operation puts its elements, in the order of their paths. The ordinal is stored. */
@@ -27,33 +37,87 @@ final class ListPaths {
 
     private static final int LONG_NUMBER_PREFIX = 0xFF;
 
-    private final long clientHash;
-    private int operationCount;
-    private boolean hasAppended;
+    private record ListId(PartitionKey key, ByteBuffer rowKey, int columnId) {}
 
-    /** @param clientHash separates the equal elements that two clients add in the same microsecond; random for an anonymous client */
-    ListPaths(long clientHash) {
-        this.clientHash = clientHash;
+    private final long nonce;
+    private final Set<ListId> appendedLists = new HashSet<>();
+
+    /** The position of the last replacement of each list that the request has appended to before. */
+    private final Map<ListId, Integer> replacementPositions = new HashMap<>();
+
+    private final Set<ListId> replacedLists = new HashSet<>();
+
+    /** The lists that the request edits by index or value. */
+    private final Set<ListId> editedLists = new HashSet<>();
+
+    private @Nullable PartitionKey key;
+    private byte[] rowKey = Bytes.EMPTY;
+    private int operationCount;
+
+    ListPaths(long nonce) {
+        this.nonce = nonce;
     }
 
-    /** Returns the prefix of the paths of the next operation, which adds the elements of list at timeMicros. */
-    byte[] createPrefix(Section requestedSection, long timeMicros, byte[] list) {
-        // The elements that the request has appended survive its replacement, which has their timestamp.
-        Section section = requestedSection == Section.REPLACED && hasAppended ? Section.APPENDED : requestedSection;
-        hasAppended |= section == Section.APPENDED;
-        var prefix = new ByteWriter().writeByte(section.ordinal());
-        if (section != Section.REPLACED) {
-            prefix.writeLong(timeMicros ^ Long.MIN_VALUE);
+    /** Selects the row of the next operations. */
+    void beginRow(PartitionKey newKey, byte[] newRowKey) {
+        key = newKey;
+        rowKey = newRowKey;
+    }
+
+    void recordEdit(int columnId) {
+        editedLists.add(getListId(columnId));
+    }
+
+    private ListId getListId(int columnId) {
+        return new ListId(requireNonNull(key), ByteBuffer.wrap(rowKey), columnId);
+    }
+
+    /** Returns the prefix of the paths of the next operation, which adds the elements of list to columnId at timeMicros. */
+    byte[] createPrefix(Section requestedSection, int columnId, long timeMicros, byte[] list) {
+        ListId listId = getListId(columnId);
+        boolean isEdited = editedLists.contains(listId);
+        // An edit writes to a stored element's path, which the new elements must follow and must not share.
+        Section section = requestedSection == Section.REPLACED && isEdited ? Section.APPENDED : requestedSection;
+        int position = operationCount++;
+        var prefix = new ByteWriter();
+        if (section == Section.REPLACED) {
+            replacedLists.add(listId);
+            if (appendedLists.contains(listId)) {
+                replacementPositions.merge(listId, position, Math::max);
+            }
+            return writeReplacementPrefix(Bytes.computeHash(list), prefix).toByteArray();
         }
-        writeOrderedNumber(operationCount++, prefix);
+        if (section == Section.APPENDED && !isEdited && position < replacementPositions.getOrDefault(listId, 0)) {
+            writeReplacementPrefix(0, prefix);
+        } else {
+            prefix.writeByte(section.ordinal()).writeLong(timeMicros ^ Long.MIN_VALUE);
+        }
+        writeOrderedNumber(position, prefix);
         if (section == Section.PREPENDED) {
             for (int index = 1; index < prefix.length(); index++) {
                 prefix.array()[index] = (byte) ~prefix.array()[index];
             }
+        } else {
+            appendedLists.add(listId);
         }
-        long hash = Bytes.computeHash(list);
-        return prefix.writeLong(section == Section.REPLACED ? hash : Bytes.combineHashes(hash, clientHash))
-                .toByteArray();
+        return prefix.writeLong(nonce).toByteArray();
+    }
+
+    private static ByteWriter writeReplacementPrefix(long hash, ByteWriter output) {
+        return output.writeByte(Section.REPLACED.ordinal()).writeByte(0).writeLong(hash);
+    }
+
+    /**
+     * Returns whether some paths were assigned before an operation that they depend on, and are right only once the request is
+     * evaluated again after {@link #restart}. That operation replaces a list after an append, whose elements survive it
+     * and must precede it, or it edits a list after a replacement.
+     */
+    boolean needsSecondEvaluation() {
+        return !replacementPositions.isEmpty() || !Collections.disjoint(replacedLists, editedLists);
+    }
+
+    void restart() {
+        operationCount = 0;
     }
 
     /** Changes the time of a path in place. A conditional write learns its time only at the replica that applies it. */

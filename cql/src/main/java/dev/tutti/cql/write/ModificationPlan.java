@@ -1,7 +1,6 @@
 package dev.tutti.cql.write;
 
 import dev.tutti.cluster.metadata.ColumnKind;
-import dev.tutti.cluster.metadata.Role.Permission;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.Atoms;
 import dev.tutti.core.data.PartitionKey;
@@ -12,7 +11,6 @@ import dev.tutti.cql.RequestObserver.RequestKind;
 import dev.tutti.cql.condition.IfClause;
 import dev.tutti.cql.execution.Plan;
 import dev.tutti.cql.execution.StatementAttempt;
-import dev.tutti.cql.execution.TableAccess;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.QueryOptions;
 import dev.tutti.cql.restriction.Restrictions;
@@ -37,7 +35,7 @@ public final class ModificationPlan implements Plan {
     private static final int BYTES_PER_JSON_COLUMN = 128;
 
     private final Table table;
-    private final TableAccess access;
+    private final WrittenColumns writtenColumns;
     private final String description;
     private final String batchDescription;
     private final Restrictions restrictions;
@@ -63,7 +61,12 @@ public final class ModificationPlan implements Plan {
     /** As in Cassandra, the static operations apply once for each row that IN selects. Few kinds show that. */
     private final boolean repeatsStaticGroups;
 
+    private final boolean hasListOperations;
     private final boolean editsLists;
+    private final RepeatGuard.Risk repeatRisk;
+
+    /** Is the same on all nodes. */
+    private final long planHash;
 
     ModificationPlan(
             Table table,
@@ -84,13 +87,23 @@ public final class ModificationPlan implements Plan {
         batchDescription = BatchPlan.DESCRIPTION + " " + table;
         List<Integer> columnIds =
                 operations.stream().map(operation -> operation.column().id()).toList();
-        access = new TableAccess(table, Permission.WRITE, columnIds, !verb.equals("DELETE"));
+        writtenColumns = new WrittenColumns(table, operations, !verb.equals("DELETE"));
         staticGroups = groupOperations(operations, ColumnKind.STATIC, false);
         regularGroups = groupOperations(operations, ColumnKind.REGULAR, rowEffect != RowEffect.NONE);
         repeatsStaticGroups =
                 operations.stream().anyMatch(operation -> operation.column().isStatic() && operation.isCumulative());
+        hasListOperations = operations.stream().anyMatch(ListOperation.class::isInstance);
         editsLists = operations.stream()
                 .anyMatch(operation -> operation instanceof ListOperation && !(operation instanceof ListOperation.Add));
+        if (operations.stream()
+                .anyMatch(operation -> operation instanceof ListOperation.Add && operation.isCumulative())) {
+            repeatRisk = RepeatGuard.Risk.DUPLICATE_ELEMENTS;
+        } else if (editsLists || ifClause != null || operations.stream().anyMatch(CellOperation::isCumulative)) {
+            repeatRisk = RepeatGuard.Risk.OTHER;
+        } else {
+            repeatRisk = RepeatGuard.Risk.NONE;
+        }
+        planHash = Bytes.combineHashes(description.hashCode(), columnIds.hashCode());
         exactClustering = new ExactClustering(table);
         dropFilter = new ColumnDropFilter(table, operations);
         restoreFloorMicros = table.getMetadata().getRestoreState().timestampFloorMicros();
@@ -179,11 +192,15 @@ public final class ModificationPlan implements Plan {
     void addMutations(StatementAttempt attempt, long batchTimestamp, WriteExecution write) {
         // The access records the request's timestamp, which must not be a wrong one.
         WriteClockPolicy.checkClientClock(attempt, table.getMetadata().options().isInImportMode());
-        if (!attempt.tryBeginAccess(access)) {
-            return;
-        }
         if (jsonDecoder != null) {
+            // Only a client with the permission may have its text decoded.
+            if (!attempt.tryBeginAccess(writtenColumns.getKeyAccess())) {
+                return;
+            }
             jsonDecoder.accept(attempt);
+        }
+        if (!attempt.tryBeginAccess(writtenColumns.getAccess(attempt))) {
+            return;
         }
         List<PartitionKey> keys = restrictions.evaluatePartitionKeys(attempt);
         ConditionalWrite conditional = write.getConditional();
@@ -210,6 +227,9 @@ public final class ModificationPlan implements Plan {
         }
         if (keys.isEmpty()) {
             return;
+        }
+        if (RepeatGuard.isNeeded(attempt, repeatRisk)) {
+            write.guardStatement(keys.getFirst(), planHash);
         }
         // Each term is evaluated once, because now() and uuid() never repeat a value.
         var target = new Target(attempt, write, keys, cells);
@@ -262,6 +282,9 @@ public final class ModificationPlan implements Plan {
                 List<byte[]> statementRows = editsLists ? new ArrayList<>() : null;
                 if (editsLists && write.getConditional() != null) {
                     write.getConditional().beginEditedRow();
+                }
+                if (hasListOperations) {
+                    write.getListPaths().beginRow(key, rowKey);
                 }
                 for (CellOperation[] group : groups) {
                     byte[] row = encodeRow(rowKey, group, effect);

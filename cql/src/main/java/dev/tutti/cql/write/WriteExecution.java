@@ -65,6 +65,7 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
     // Null unless the request has such operations.
     private @Nullable ListPaths listPaths;
     private @Nullable ListEdits listEdits;
+    private @Nullable RepeatGuard repeatGuard;
 
     WriteExecution(StatementAttempt attempt, boolean isLoggedBatch, @Nullable ConditionalWrite conditional) {
         this.attempt = attempt;
@@ -83,17 +84,31 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
         return defaultTimestamp;
     }
 
-    /** See {@link ListPaths#createPrefix}. The time is the request's even with USING TIMESTAMP, so arrival orders appends. */
-    byte[] createListPathPrefix(ListPaths.Section section, byte[] list) {
+    ListPaths getListPaths() {
         if (listPaths == null) {
-            // Only a client's id and timestamp together tell a repeated request from an equal, concurrent one.
-            Long clientHash = attempt.getSession().getClientHash();
-            listPaths = new ListPaths(
-                    clientHash == null || attempt.getOptions().timestampMicros() == QueryOptions.NO_TIMESTAMP
-                            ? attempt.getShard().getLoop().getRandom().nextLong()
-                            : clientHash);
+            listPaths = new ListPaths(attempt.getShard().getLoop().getRandom().nextLong());
         }
-        return listPaths.createPrefix(section, getDefaultTimestamp(), list);
+        return listPaths;
+    }
+
+    /** See {@link ListPaths#needsSecondEvaluation}. */
+    boolean needsSecondEvaluation() {
+        return listPaths != null && listPaths.needsSecondEvaluation();
+    }
+
+    /** Prepares the second evaluation of the request, which takes the place of firstEvaluation. */
+    void inheritFrom(WriteExecution firstEvaluation) {
+        isBackdated = firstEvaluation.isBackdated;
+        listPaths = firstEvaluation.getListPaths();
+        listPaths.restart();
+    }
+
+    /** Has the request checked for an earlier attempt; see {@link RepeatGuard#addStatement}. */
+    void guardStatement(PartitionKey key, long planHash) {
+        if (repeatGuard == null) {
+            repeatGuard = new RepeatGuard(attempt, key);
+        }
+        repeatGuard.addStatement(planHash);
     }
 
     @Nullable
@@ -154,6 +169,15 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
 
     /** Sends what was added, or throws a {@link CqlException} having sent nothing. */
     void start() {
+        if (repeatGuard == null) {
+            execute();
+        } else if (!attempt.isEnded()) {
+            repeatGuard.runUnlessRepeated(
+                    consistency, conditional == null ? getWriteType() : Failures.WriteType.CAS, this::execute);
+        }
+    }
+
+    private void execute() {
         if (conditional != null) {
             if (mutations.size() > 1) {
                 mergeByPartition();

@@ -2,6 +2,7 @@ package dev.tutti.replication.request;
 
 import dev.tutti.cluster.time.RequestTime;
 import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.replication.scheduler.RequestPacer;
@@ -80,4 +81,15 @@ public interface DataService {
      * @param ageNanos the time that the statement has already waited, by which its deadline is earlier
      */
     void forward(ForwardedStatement statement, long ageNanos, RequestCallback<byte[]> callback);
+
+    /**
+     * Registers an attempt at the replicas of key, and succeeds with true if it may repeat another one with fingerprint that
+     * was not refused. Any failure is a refusal.
+     */
+    void detectRepeat(
+            PartitionKey key,
+            long fingerprint,
+            ClientAttempt attempt,
+            ConsistencyLevel consistency,
+            RequestCallback<Boolean> callback);
 }

@@ -5,6 +5,7 @@ import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
+import dev.tutti.replication.request.ClientAttempt;
 import dev.tutti.replication.request.ClockDependency;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.DataService;
@@ -112,6 +113,16 @@ final class PartitionSampler implements DataService {
     public void listPartitions(
             RangeScanCommand command, ConsistencyLevel consistency, RequestCallback<PartitionPage> callback) {
         delegate.listPartitions(command, consistency, callback);
+    }
+
+    @Override
+    public void detectRepeat(
+            PartitionKey key,
+            long fingerprint,
+            ClientAttempt attempt,
+            ConsistencyLevel consistency,
+            RequestCallback<Boolean> callback) {
+        delegate.detectRepeat(key, fingerprint, attempt, consistency, callback);
     }
 
     @Override

@@ -46,6 +46,8 @@ final class SelectiveNetworkFaults {
                         FORWARD_RESPONSE,
                         ORIGIN_REQUEST,
                         ORIGIN_RESPONSE,
+                        REGISTRATION_REQUEST,
+                        REGISTRATION_RESPONSE,
                         VOTE_REQUEST,
                         WRITE_REQUEST,
                         WRITE_RESPONSE -> WRITES;

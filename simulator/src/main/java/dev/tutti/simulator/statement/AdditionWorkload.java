@@ -221,14 +221,7 @@ public final class AdditionWorkload {
             row.history.recordPairedAddition(id);
         }
         String text = "UPDATE " + row.getTable() + " SET v = " + value + row.formatWhere();
-        long timestamp = drawTimestamp();
-        CompletableFuture<CqlResponse> response =
-                sendWrite(row, id, consistency, text, timestamp, row.history::recordAddition);
-        // A driver repeats an idempotent statement with its timestamp.
-        return row.isCounter || random.nextInt(3) > 0
-                ? response
-                : response.thenCompose(
-                        _ -> sendWrite(row, id, consistency, text, timestamp, row.history::recordAddition));
+        return sendWrite(row, id, consistency, text, drawTimestamp(), row.history::recordAddition);
     }
 
     private CompletableFuture<CqlResponse> sendDelete(Row row, ConsistencyLevel consistency) {

@@ -121,6 +121,12 @@ public final class CqlClient {
         simulation.schedule(0, () -> response.complete(value));
     }
 
+    /** Breaks the connection. The node notices that after detectionDelayNanos, and later responses are lost. */
+    public void breakConnection(long detectionDelayNanos) {
+        disconnect();
+        loop.execute(() -> loop.schedule(detectionDelayNanos, connection::close));
+    }
+
     private void disconnect() {
         isConnected = false;
         List.copyOf(responsesByStreamId.keySet()).forEach(streamId -> complete(streamId, CqlResponse.DISCONNECTED));
@@ -139,7 +145,9 @@ public final class CqlClient {
             byte[] frame = output.toByteArray();
             output.clear();
             int streamId = new ByteReader(frame, Frame.STREAM_OFFSET, Short.BYTES).readUnsignedShort();
-            complete(streamId, CqlResponse.decode(frame));
+            if (isConnected) {
+                complete(streamId, CqlResponse.decode(frame));
+            }
         }
 
         @Override

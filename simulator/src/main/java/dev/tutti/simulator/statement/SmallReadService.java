@@ -2,8 +2,10 @@ package dev.tutti.simulator.statement;
 
 import dev.tutti.cluster.time.RequestTime;
 import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
+import dev.tutti.replication.request.ClientAttempt;
 import dev.tutti.replication.request.ClockDependency;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.DataService;
@@ -77,6 +79,16 @@ public record SmallReadService(DataService delegate, Executor readExecutor) impl
     @Override
     public void confirmClock(RequestTime time, long maxLagMicros, RequestCallback<Boolean> callback) {
         delegate.confirmClock(time, maxLagMicros, callback);
+    }
+
+    @Override
+    public void detectRepeat(
+            PartitionKey key,
+            long fingerprint,
+            ClientAttempt attempt,
+            ConsistencyLevel consistency,
+            RequestCallback<Boolean> callback) {
+        delegate.detectRepeat(key, fingerprint, attempt, consistency, callback);
     }
 
     @Override

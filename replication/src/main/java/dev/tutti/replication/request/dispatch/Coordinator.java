@@ -11,6 +11,7 @@ import dev.tutti.replication.request.counter.CounterWriter;
 import dev.tutti.replication.request.forward.ForwardingServer;
 import dev.tutti.replication.request.forward.StatementForwarder;
 import dev.tutti.replication.request.read.ReadCoordinator;
+import dev.tutti.replication.request.repeat.RepeatDetector;
 import dev.tutti.replication.request.routing.NodeSuspicions;
 import dev.tutti.replication.request.write.WriteCoordinator;
 
@@ -24,6 +25,7 @@ public record Coordinator(
         ReadCoordinator reads,
         StatementForwarder forwarder,
         CounterWriter counters,
+        RepeatDetector repeats,
         HintService hints) {
     public static Coordinator create(
             ShardContext shard,
@@ -40,7 +42,13 @@ public record Coordinator(
         var counters = new CounterWriter(context, reads, writes);
         server.setHandler(ForwardedStatement.Kind.COUNTER_UPDATE, counters);
         return new Coordinator(
-                context, writes, reads, new StatementForwarder(context, server, maxClockOffsetMicros), counters, hints);
+                context,
+                writes,
+                reads,
+                new StatementForwarder(context, server, maxClockOffsetMicros),
+                counters,
+                new RepeatDetector(context),
+                hints);
     }
 
     public RequestStatistics getStatistics() {

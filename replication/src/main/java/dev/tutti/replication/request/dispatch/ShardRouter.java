@@ -11,6 +11,7 @@ import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.Shards;
 import dev.tutti.core.data.Tokens;
 import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.replication.request.ClientAttempt;
 import dev.tutti.replication.request.ClockDependency;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.DataService;
@@ -189,6 +190,25 @@ public final class ShardRouter implements DataService, BatchWriter {
             link.outbound.execute(() -> link.coordinator
                     .forwarder()
                     .forward(statement, ageNanos, new ReturningCallback<>(link.inbound, callback)));
+        }
+    }
+
+    @Override
+    public void detectRepeat(
+            PartitionKey key,
+            long fingerprint,
+            ClientAttempt attempt,
+            ConsistencyLevel consistency,
+            RequestCallback<Boolean> callback) {
+        int shard = getShard(key);
+        Link link = links[shard];
+        if (shard == homeShard) {
+            link.coordinator.repeats().detectRepeat(key, fingerprint, attempt, consistency, callback);
+        } else {
+            link.outbound.execute(() -> link.coordinator
+                    .repeats()
+                    .detectRepeat(
+                            key, fingerprint, attempt, consistency, new ReturningCallback<>(link.inbound, callback)));
         }
     }
 

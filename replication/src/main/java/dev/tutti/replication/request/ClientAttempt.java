@@ -1,0 +1,45 @@
+package dev.tutti.replication.request;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** One transmission of a statement that is not idempotent, which a driver may send again to another node. Thread-safe. */
+public final class ClientAttempt {
+    /** What the client has been told. */
+    public enum Outcome {
+        PENDING,
+        SUCCEEDED,
+        /** The attempt has no effect. */
+        REFUSED,
+        UNKNOWN
+    }
+
+    private final long arrivalNanos;
+    private final AtomicBoolean isConnected;
+    private volatile Outcome outcome = Outcome.PENDING;
+
+    /** @param isConnected is true until the attempt's connection is closed */
+    public ClientAttempt(long arrivalNanos, AtomicBoolean isConnected) {
+        this.arrivalNanos = arrivalNanos;
+        this.isConnected = isConnected;
+    }
+
+    public long getArrivalNanos() {
+        return arrivalNanos;
+    }
+
+    /** Only the first outcome counts. */
+    public synchronized void recordOutcome(Outcome newOutcome) {
+        if (outcome == Outcome.PENDING) {
+            outcome = newOutcome;
+        }
+    }
+
+    public boolean isRefused() {
+        return outcome == Outcome.REFUSED;
+    }
+
+    /** Returns whether the attempt has ended in a way after which drivers send a statement again. */
+    public boolean isInterrupted() {
+        return outcome == Outcome.UNKNOWN || !isConnected.get();
+    }
+}
