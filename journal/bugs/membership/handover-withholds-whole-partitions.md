@@ -8,6 +8,7 @@ One partition that kept failing also kept back all later shards.
 **Cause.** A partition was one mutation, so that no write could appear in part. The shards ran one after the other, each until it was complete.
 
 **Fix.** A partition is [divided between writes](../../design/dividing-a-handover.md), and each shard gets one pass in turn.
+The old rows of a range's last replica are accepted for a grace period after its replacement.
 
 **Cost.** A slice of 16 MiB takes two scans of its partition, so the time grows with the square of the partition's size.
 

@@ -93,7 +93,7 @@ public final class DataNode {
                 cluster, contexts.getFirst().loop(), routers.getFirst().getBatches());
         DeletionMigrator.start(cluster, controlLoop);
         cluster.setHeldRangeSource(this::listHeldRanges);
-        HandoverReceiver.register(controlRpc, contexts.getFirst(), dataServices.getFirst());
+        HandoverReceiver.register(controlRpc, contexts.getFirst(), routers.getFirst());
         var parts = new PartOpener(environment.fileSystem(), environment.objectStores());
         shards.forEach(shard ->
                 shard.context().loop().execute(new IngestParticipant(shard.context(), shard.replica(), parts)::start));

@@ -16,6 +16,7 @@ import dev.tutti.replication.snapshot.BulkWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
@@ -92,13 +93,21 @@ final class HandoverClient {
     }
 
     private Request createRequest(List<PendingPartition> pending) {
+        var watermarks = new TreeMap<Integer, Long>();
+        for (int index = 0; index < pending.size(); index++) {
+            long watermark = pending.get(index).rows().watermark();
+            if (watermark != UnrepairedRows.NO_WATERMARK) {
+                watermarks.put(index, watermark);
+            }
+        }
         return new Request(
                 metadata.getIdentity().id(),
                 metadata.getEpoch(),
                 pending.stream()
                         .map(partition -> partition.rows().createMutation())
                         .toList(),
-                diskId);
+                diskId,
+                watermarks);
     }
 
     /** Returns whether a partition remains pending. */

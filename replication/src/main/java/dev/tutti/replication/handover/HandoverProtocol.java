@@ -26,8 +26,13 @@ final class HandoverProtocol {
     /**
      * @param epoch the sender's, so that a table which the receiver does not know is a dropped one
      * @param diskId the sender's, which selects its {@link dev.tutti.cluster.metadata.HandoverPeriod}; 0 if unknown
+     * @param watermarks by the index of a partition that has all the sender's atoms, the range's watermark; may lack any
      */
-    record Request(UUID clusterId, long epoch, List<Mutation> partitions, long diskId) {}
+    record Request(UUID clusterId, long epoch, List<Mutation> partitions, long diskId, Map<Integer, Long> watermarks) {
+        Request {
+            watermarks = Objects.requireNonNullElse(watermarks, Map.of());
+        }
+    }
 
     /**
      * @param failureMessage of one FAILED partition, or empty

@@ -2,6 +2,7 @@ package dev.tutti.replication.handover;
 
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.CounterPolicy;
+import dev.tutti.cluster.metadata.HandoverPeriod;
 import dev.tutti.cluster.metadata.MemberHistory;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.time.ClusterClock;
@@ -14,13 +15,16 @@ import dev.tutti.replication.ShardContext;
 import dev.tutti.replication.handover.HandoverProtocol.Outcome;
 import dev.tutti.replication.handover.HandoverProtocol.Request;
 import dev.tutti.replication.handover.HandoverProtocol.Response;
-import dev.tutti.replication.request.DataService;
 import dev.tutti.replication.request.counter.CounterCells;
+import dev.tutti.replication.request.dispatch.ShardRouter;
+import dev.tutti.replication.request.write.BatchWriteMode;
 import dev.tutti.replication.snapshot.BulkWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A member's side of a {@link Handover}. It coordinates each partition as an ordinary write with the original timestamps
@@ -28,16 +32,18 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class HandoverReceiver {
     private final ShardContext shard;
+    private final ShardRouter router;
     private final BulkWriter writer;
 
-    private HandoverReceiver(ShardContext shard, DataService data) {
+    private HandoverReceiver(ShardContext shard, ShardRouter router) {
         this.shard = shard;
-        writer = new BulkWriter(shard.loop(), data, shard.cluster());
+        this.router = router;
+        writer = new BulkWriter(shard.loop(), router, shard.cluster());
     }
 
-    /** Call it on the control loop. data is confined to the loop of shard. */
-    public static void register(Rpc controlRpc, ShardContext shard, DataService data) {
-        var receiver = new HandoverReceiver(shard, data);
+    /** Call it on the control loop. router is confined to the loop of shard. */
+    public static void register(Rpc controlRpc, ShardContext shard, ShardRouter router) {
+        var receiver = new HandoverReceiver(shard, router);
         controlRpc.register(
                 HandoverProtocol.WRITE,
                 (_, request) -> Futures.callOn(shard.loop(), () -> receiver.writePartitions(request)));
@@ -50,8 +56,9 @@ public final class HandoverReceiver {
                     + metadata.getIdentity().id());
         }
         var refusedTimestamps = new TreeMap<Integer, Long>();
-        List<CompletableFuture<Outcome>> writes = request.partitions().stream()
-                .map(partition -> writePartition(metadata, request.diskId(), partition, refusedTimestamps))
+        List<CompletableFuture<Outcome>> writes = IntStream.range(
+                        0, request.partitions().size())
+                .mapToObj(index -> writePartition(metadata, request, index, refusedTimestamps))
                 .toList();
         return Futures.collect(writes)
                 .handle((_, failure) -> new Response(
@@ -66,7 +73,8 @@ public final class HandoverReceiver {
 
     /** The coordinator and the replicas also enforce the first two checks, which here tell a final refusal from a transient one. */
     private CompletableFuture<Outcome> writePartition(
-            ClusterMetadata metadata, long diskId, Mutation partition, Map<Integer, Long> refusedTimestamps) {
+            ClusterMetadata metadata, Request request, int index, Map<Integer, Long> refusedTimestamps) {
+        Mutation partition = request.partitions().get(index);
         TableMetadata table = metadata.getTable(partition.key().tableId());
         if (table == null) {
             return CompletableFuture.completedFuture(Outcome.DROPPED);
@@ -76,32 +84,43 @@ public final class HandoverReceiver {
         long refusedTimestamp = Math.max(
                 table.gracePolicy().getRefusalHorizonMicros(hlcTime),
                 shard.convergence().getTimestampFloor(table.id()));
-        if (minTimestamp <= refusedTimestamp) {
+        CounterPolicy policy = CounterPolicy.of(metadata.getIdentity());
+        HandoverPeriod period = findPeriod(metadata, request.diskId(), partition);
+        Long watermark = request.watermarks().get(index);
+        // The watermark of a last replica advances after its replacement. The window allows for the offset of clocks.
+        long completeHlcTime = period == null || watermark == null
+                ? BatchWriteMode.NO_HLC_TIME
+                : Math.min(watermark, period.startMicros() - policy.writeWindowMicros());
+        if (Math.max(minTimestamp, completeHlcTime) <= refusedTimestamp) {
             refusedTimestamps.put(table.id(), refusedTimestamp);
             return CompletableFuture.completedFuture(Outcome.BACKDATED);
         }
         long maxHlcTime =
-                table.hasCounters() ? findCounterDeadline(metadata, diskId, partition, minTimestamp) : Long.MAX_VALUE;
+                table.hasCounters() ? findCounterDeadline(policy, period, partition, minTimestamp) : Long.MAX_VALUE;
         if (getHlcTimeBound() > maxHlcTime) {
             return CompletableFuture.completedFuture(Outcome.BACKDATED);
         }
-        return writer.write(partition)
+        var mode = BatchWriteMode.createHandover(completeHlcTime);
+        BulkWriter.Sender sender = (mutation, time, dependency, consistency, callback) ->
+                router.writeForBatch(mutation, time, dependency, consistency, mode, callback);
+        return writer.write(partition, sender)
                 .thenApply(_ -> getHlcTimeBound() > maxHlcTime ? Outcome.BACKDATED : Outcome.WRITTEN);
     }
 
     /** Returns the latest HLC time at which no fold of the members can cover the partition's cells, nor one in it theirs. */
     private static long findCounterDeadline(
-            ClusterMetadata metadata, long diskId, Mutation partition, long minTimestamp) {
-        CounterPolicy policy = CounterPolicy.of(metadata.getIdentity());
+            CounterPolicy policy, @Nullable HandoverPeriod period, Mutation partition, long minTimestamp) {
+        return period != null && CounterCells.findLatestFold(partition.rows()) <= period.startMicros()
+                ? policy.getHandoverEndMicros(period)
+                : minTimestamp + policy.writeWindowMicros();
+    }
+
+    private static @Nullable HandoverPeriod findPeriod(ClusterMetadata metadata, long diskId, Mutation partition) {
         int range = Tokens.getRange(partition.key().token(), metadata.getRangeCount());
-        long foldTimestamp = CounterCells.findLatestFold(partition.rows());
         return MemberHistory.of(metadata).handoverPeriods().stream()
-                .filter(period -> period.diskId() == diskId
-                        && period.containsRange(range)
-                        && foldTimestamp <= period.startMicros())
-                .mapToLong(policy::getHandoverEndMicros)
+                .filter(period -> period.diskId() == diskId && period.containsRange(range))
                 .findFirst()
-                .orElse(minTimestamp + policy.writeWindowMicros());
+                .orElse(null);
     }
 
     private long getHlcTimeBound() {

@@ -95,7 +95,8 @@ final class LargePartitionHandover {
                         return CompletableFuture.completedFuture(false);
                     }
                     maxTimestamp = cut;
-                    var slice = new UnrepairedRows(partition.key(), rows, partition.isDivisible());
+                    var slice =
+                            new UnrepairedRows(partition.key(), rows, partition.isDivisible(), partition.watermark());
                     return client.sendPartitions(List.of(slice), (_, sliceOutcome) -> outcome = sliceOutcome)
                             .thenApply(_ -> outcome == Outcome.WRITTEN && cut != WriteIntervals.NO_CUT);
                 });

@@ -13,8 +13,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rows a row list whose atoms still have their HLC times
  * @param isDivisible false for counters, whose cells each contain parts of many writes
+ * @param watermark the range's, if rows come from a scan that has applied all tombstones; else {@link #NO_WATERMARK}
  */
-record UnrepairedRows(PartitionKey key, byte[] rows, boolean isDivisible) {
+record UnrepairedRows(PartitionKey key, byte[] rows, boolean isDivisible, long watermark) {
+    static final long NO_WATERMARK = Long.MIN_VALUE;
+
     Mutation createMutation() {
         var output = new RowListWriter();
         var atom = new AtomCursor();
@@ -49,6 +52,6 @@ record UnrepairedRows(PartitionKey key, byte[] rows, boolean isDivisible) {
         for (RowCursor row = new RowCursor().reset(rows); row.next(); ) {
             var _ = output.copyRow(row, kept -> kept.timestamp() > cut);
         }
-        return new UnrepairedRows(key, output.output().toByteArray(), true);
+        return new UnrepairedRows(key, output.output().toByteArray(), true, watermark);
     }
 }

@@ -34,7 +34,7 @@ final class UnrepairedScan implements AutoCloseable {
     static final int MAX_PARTITION_BYTES = 32 << 20;
 
     /** A partition above {@link #MAX_PARTITION_BYTES}, whose unrepaired atoms are those above hlcTimeBound. */
-    record LargePartition(PartitionKey key, long hlcTimeBound, boolean isDivisible) {}
+    record LargePartition(PartitionKey key, long hlcTimeBound, boolean isDivisible, long watermark) {}
 
     /** @param droppedKeys the partitions of dropped or truncated tables */
     record Batch(
@@ -44,6 +44,7 @@ final class UnrepairedScan implements AutoCloseable {
             boolean isLast) {}
 
     private final ClusterMetadata metadata;
+    private final Map<Integer, StoredWatermarks> states;
     private final Map<Integer, long[]> boundsByKeyspaceId = new HashMap<>();
 
     /** The lowest watermark, which stands in for that of a dropped table, whose keyspace is unknown. */
@@ -58,6 +59,7 @@ final class UnrepairedScan implements AutoCloseable {
             Map<Integer, StoredWatermarks> states,
             BitSet ranges) {
         this.metadata = metadata;
+        this.states = states;
         droppedTableBound = findMinimum(
                 states.values().stream().map(StoredWatermarks::watermarks).toList());
         states.forEach((keyspaceId, state) -> {
@@ -101,9 +103,9 @@ final class UnrepairedScan implements AutoCloseable {
             if (table == null) {
                 droppedKeys.add(key);
             } else if (rows.length > MAX_PARTITION_BYTES) {
-                largePartitions.add(new LargePartition(key, bound, !table.hasCounters()));
+                largePartitions.add(new LargePartition(key, bound, !table.hasCounters(), findWatermark(table, key)));
             } else {
-                partitions.add(new UnrepairedRows(key, rows, !table.hasCounters()));
+                partitions.add(new UnrepairedRows(key, rows, !table.hasCounters(), findWatermark(table, key)));
                 batchBytes += rows.length + key.bytes().length;
             }
         }
@@ -113,6 +115,14 @@ final class UnrepairedScan implements AutoCloseable {
     @Override
     public void close() {
         scanner.close();
+    }
+
+    /** A scan above a bound can return an atom that a tombstone below it covers. */
+    private long findWatermark(TableMetadata table, PartitionKey key) {
+        StoredWatermarks state = states.get(table.keyspaceId());
+        return state == null || findBound(table, key) != ScanRequest.ALL_HLC_TIMES
+                ? UnrepairedRows.NO_WATERMARK
+                : state.watermarks()[Tokens.getRange(key.token(), metadata.getRangeCount())];
     }
 
     private long findBound(TableMetadata table, PartitionKey key) {

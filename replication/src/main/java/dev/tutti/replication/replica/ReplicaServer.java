@@ -28,7 +28,8 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * request   requestId (8 bytes), slot (1 byte), {@link Fence}, {@link ReplicaRead} or {@link Mutation},
  *           for a write that needs a clock check the latest wall time at which it may be stored (8 bytes),
- *           or for the replay of a logged batch {@link #REPLAY_FLAG} (1 byte)
+ *           or for the replay of a logged batch {@link #REPLAY_FLAG} (1 byte),
+ *           or for a handover {@link #HANDOVER_FLAG} (1 byte) and its complete HLC time (8 bytes)
  * response  requestId, slot, {@link ReplicaStatus} (1 byte), detail (varint), {@link ReadResult},
  *           the trusted wall time or Long.MIN_VALUE (8 bytes),
  *           with {@link ReplicaRead#REPORTS_INCARNATION} the incarnation (8 bytes),
@@ -37,6 +38,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ReplicaServer {
     public static final int REPLAY_FLAG = 1;
+    public static final int HANDOVER_FLAG = 2;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaServer.class);
 
@@ -109,6 +111,13 @@ public final class ReplicaServer {
         });
     }
 
+    /** Returns the times by which a write is checked that no deletion up to completeHlcTime covers. */
+    public static Mutation.Times raiseMinTimestamp(Mutation.Times times, long completeHlcTime) {
+        return completeHlcTime <= times.minTimestamp()
+                ? times
+                : new Mutation.Times(completeHlcTime, times.minHlcTime(), times.maxHlcTime());
+    }
+
     private void handleWrite(Endpoint sender, ByteReader payload) {
         var responder = new RemoteResponder(sender, MessageType.WRITE_RESPONSE, payload);
         shard.convergence().recordContact(sender.address());
@@ -120,10 +129,12 @@ public final class ReplicaServer {
             return;
         }
         boolean isReplay = payload.remaining() == 1 && payload.readUnsignedByte() == REPLAY_FLAG;
+        boolean isHandover = payload.remaining() == 1 + Long.BYTES && payload.readUnsignedByte() == HANDOVER_FLAG;
+        long completeHlcTime = isHandover ? payload.readLong() : Long.MIN_VALUE;
         if (payload.hasRemaining() && !checkClock(payload.readLong(), responder)) {
             return;
         }
-        Mutation.Times times = mutation.computeTimes();
+        Mutation.Times times = raiseMinTimestamp(mutation.computeTimes(), completeHlcTime);
         // The HLC time stands for the request's timestamp where USING TIMESTAMP has backdated the atoms.
         long requestMicros = Math.max(times.minTimestamp(), times.maxHlcTime());
         if (!coordinatorTimestamps.admitWrite(sender.address(), mutation.key().tableId(), requestMicros)) {

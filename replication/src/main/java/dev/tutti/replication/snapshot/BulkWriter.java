@@ -9,6 +9,7 @@ import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.replication.request.ClockDependency;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.DataService;
+import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
 import dev.tutti.replication.request.RequestFuture;
 import dev.tutti.replication.request.WriteAcknowledgement;
@@ -28,6 +29,16 @@ public record BulkWriter(EventLoop loop, DataService data, ClusterService cluste
     private static final int MAX_WRITE_ATTEMPT_COUNT = 6;
 
     private static final long FIRST_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** Starts one attempt, like {@link DataService#write}. */
+    public interface Sender {
+        void write(
+                Mutation mutation,
+                RequestTime time,
+                ClockDependency clockDependency,
+                ConsistencyLevel consistency,
+                RequestCallback<WriteAcknowledgement> callback);
+    }
 
     public static boolean isBatchFull(int mutationCount, long byteCount) {
         return mutationCount >= MAX_BATCH_MUTATION_COUNT || byteCount >= MAX_BATCH_BYTES;
@@ -58,16 +69,21 @@ public record BulkWriter(EventLoop loop, DataService data, ClusterService cluste
     }
 
     public CompletableFuture<WriteAcknowledgement> write(Mutation mutation) {
-        return write(mutation, 0);
+        return write(mutation, data::write);
     }
 
-    private CompletableFuture<WriteAcknowledgement> write(Mutation mutation, int failureCount) {
+    /** The same, with sender in place of the data service. */
+    public CompletableFuture<WriteAcknowledgement> write(Mutation mutation, Sender sender) {
+        return write(mutation, sender, 0);
+    }
+
+    private CompletableFuture<WriteAcknowledgement> write(Mutation mutation, Sender sender, int failureCount) {
         CompletableFuture<WriteAcknowledgement> attempt = RequestFuture.startRequest(callback -> {
             RequestTime time = cluster.getTimeService().readRequestTime();
             if (time == null) {
                 callback.onFailure(RequestFailure.NotCoordinating.UNTRUSTED_CLOCK);
             } else {
-                data.write(
+                sender.write(
                         mutation,
                         time,
                         ClockDependency.NONE,
@@ -80,6 +96,6 @@ public record BulkWriter(EventLoop loop, DataService data, ClusterService cluste
                 ? attempt
                 : attempt.exceptionallyCompose(_ -> loop.delay(FIRST_RETRY_DELAY_NANOS << failureCount)
                         .thenCompose(_ -> write(
-                                new Mutation(mutation.key(), mutation.rows().clone()), failureCount + 1)));
+                                new Mutation(mutation.key(), mutation.rows().clone()), sender, failureCount + 1)));
     }
 }

@@ -39,6 +39,11 @@ final class BatchWriteRequest extends WriteRequest {
     }
 
     @Override
+    Mutation.Times getCheckedTimes(Mutation.Times times) {
+        return ReplicaServer.raiseMinTimestamp(times, mode.completeHlcTime());
+    }
+
+    @Override
     boolean isReplay() {
         return mode.isReplay();
     }
@@ -50,7 +55,7 @@ final class BatchWriteRequest extends WriteRequest {
         if (times.maxHlcTime() > mode.maxHlcTime()) {
             return new RequestFailure.NotCoordinating("the write is too late for maxHlcTime=" + mode.maxHlcTime());
         }
-        if (!mode.isReplay()) {
+        if (!mode.repeatsAtoms()) {
             return super.sendMutation(route, timedMutation, times, aliveMask, nowNanos);
         }
         wasSent = true;
@@ -58,21 +63,27 @@ final class BatchWriteRequest extends WriteRequest {
         return null;
     }
 
-    /** The times in a replayed mutation were checked when its batch was logged. */
     @Override
     protected boolean needsClockCheck(Route route) {
-        return !mode.isDryRun() && !mode.isReplay() && super.needsClockCheck(route);
+        return !mode.isDryRun() && !mode.repeatsAtoms() && super.needsClockCheck(route);
     }
 
     static final class ReplayAttempt extends WriteAttempt {
-        ReplayAttempt(WriteRequest write, Route route, Mutation mutation, Mutation.Times times, long nowNanos) {
+        private final BatchWriteMode mode;
+
+        ReplayAttempt(BatchWriteRequest write, Route route, Mutation mutation, Mutation.Times times, long nowNanos) {
             super(write, route, mutation, times, nowNanos);
+            mode = write.mode;
         }
 
         @Override
         void writeRequest(ByteWriter message) {
             super.writeRequest(message);
-            message.writeByte(ReplicaServer.REPLAY_FLAG);
+            if (mode.isReplay()) {
+                message.writeByte(ReplicaServer.REPLAY_FLAG);
+            } else {
+                message.writeByte(ReplicaServer.HANDOVER_FLAG).writeLong(mode.completeHlcTime());
+            }
         }
     }
 }

@@ -73,7 +73,7 @@ sealed class WriteRequest extends CoordinatedRequest<WriteAcknowledgement>
         // Storage and hints may still hold the rows of an earlier attempt.
         Mutation timedMutation =
                 wasSent ? new Mutation(mutation.key(), mutation.rows().clone()) : mutation;
-        Mutation.Times times = timedMutation.assignHlcTime(hlcTime);
+        Mutation.Times times = getCheckedTimes(timedMutation.assignHlcTime(hlcTime));
         if (table.gracePolicy().isBackdated(times.minTimestamp(), hlcTime) && !isReplay()) {
             return new RequestFailure.Invalid(
                     "timestamp " + times.minTimestamp() + " is older than the grace period of table " + table.name()
@@ -125,6 +125,11 @@ sealed class WriteRequest extends CoordinatedRequest<WriteAcknowledgement>
             return true;
         }
         return needsCurrentTime && context.pauseGuard.isCutOff();
+    }
+
+    /** See {@link BatchWriteMode#completeHlcTime}. */
+    Mutation.Times getCheckedTimes(Mutation.Times times) {
+        return times;
     }
 
     /** See {@link BatchWriteMode#isReplay}. */

@@ -332,18 +332,34 @@ class HandoverTest extends HandoverScenario {
         assertThat(scenario.readAtAll(key)).containsExactly(1, 2);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void handsOverOldRowsOfOnlyReplica(int laterFactor) {
+        replaceOnlyReplicaOfOldRow();
+        changeFactor(laterFactor);
+
+        assertThat(healAndAwaitExit().getResult()).isEqualTo(Result.COMPLETE);
+        scenario.converge();
+        assertThat(scenario.readAtAll(key)).containsExactly(1);
+    }
+
     @Test
-    @ExpectedFailure("acknowledged write missing")
-    void handsOverOldRowsOfOnlyReplica() {
+    void restoresNoOldRowOfOnlyReplicaWhoseDeleteIsPurged() {
+        replaceOnlyReplicaOfOldRow();
+        scenario.write(listReplicas().getFirst(), ConsistencyLevel.ALL, key, scenario.createDelete(0));
+        scenario.simulation.runFor(Duration.ofSeconds(60));
+        scenario.purge();
+
+        assertThat(healAndAwaitExit().getResult()).isEqualTo(Result.PARTIAL);
+        assertThat(scenario.readAtAll(key)).isEmpty();
+    }
+
+    private void replaceOnlyReplicaOfOldRow() {
         formCluster(Layouts.createFixedLayout(4, 1, 60).withAcceptedDataLoss());
         writeThroughNode(scenario.createValue(0, 1));
         scenario.simulation.runFor(Duration.ofSeconds(61));
         cutOffNode();
         acceptDataLoss(startReplacement());
-
-        healAndAwaitExit();
-
-        assertThat(scenario.readAtAll(key)).containsExactly(1);
     }
 
     @Test
