@@ -4,6 +4,7 @@ import dev.tutti.cluster.ClusterSettings;
 import dev.tutti.cluster.OperatorConfirmations;
 import dev.tutti.replication.NodeSettings;
 import dev.tutti.replication.convergence.ConvergenceSettings;
+import dev.tutti.replication.request.RequestSettings;
 import dev.tutti.replication.transfer.TransferSettings;
 import java.time.Duration;
 
@@ -66,6 +67,20 @@ public record ClusterLayout(
                 version,
                 settings.cluster().trustsTimedDiskProofs(),
                 settings.cluster().confirmations());
+    }
+
+    public ClusterLayout withRequestTimeout(Duration timeout) {
+        RequestSettings old = settings.request();
+        var request = new RequestSettings(
+                timeout, old.minHedgeDelay(), old.maxInFlightCount(), old.maxInFlightBytes(), old.maxHintBytes());
+        return new ClusterLayout(
+                nodeCount,
+                rackCount,
+                maxShardCount,
+                replicationFactor,
+                graceSeconds,
+                maxDiskLatency,
+                new NodeSettings(settings.cluster(), settings.storageByRangeCount(), settings.convergence(), request));
     }
 
     private ClusterLayout withClusterOptions(

@@ -30,6 +30,7 @@ import dev.tutti.simulator.statement.CqlResponse;
 import dev.tutti.simulator.statement.FrontEnds;
 import dev.tutti.simulator.workload.Client;
 import dev.tutti.simulator.workload.RandomWorkload;
+import dev.tutti.storage.RetentionPolicy;
 import dev.tutti.storage.StorageException;
 import dev.tutti.testkit.simulation.SimulatedDisk;
 import dev.tutti.testkit.simulation.SimulatedNetwork.Message;
@@ -44,6 +45,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Drives a simulated cluster step by step, with control over which replicas get which request. */
 public final class Scenario {
@@ -237,7 +239,24 @@ public final class Scenario {
     /** Converges, and waits until every tombstone so far may be purged. */
     public void passGrace() {
         converge();
-        cluster.waitUntilSettled(getTimestamp() + GRACE.toNanos() / 1_000);
+        long startMicros = getTimestamp();
+        cluster.waitUntilSettled(startMicros + GRACE.toNanos() / 1_000);
+        cluster.waitUntilNone(() -> cluster.getTable(SimulatedCluster.TABLES.getFirst())
+                                        .gracePolicy()
+                                        .graceMicros()
+                                > GRACE.toNanos() / 1_000
+                        || cluster.getNodes().stream().anyMatch(node -> mayPurge(node, startMicros))
+                ? Optional.empty()
+                : Optional.of("purging waits for the survey of logged batches"));
+        converge();
+    }
+
+    private boolean mayPurge(SimulatedNode node, long timestamp) {
+        RetentionPolicy policy =
+                node.getDataNode().getShard(0).convergence().getPurgeRules().createRetentionPolicy();
+        int tableId = cluster.getTable(SimulatedCluster.TABLES.getFirst()).id();
+        return IntStream.range(0, node.getMetadata().getRangeCount())
+                .anyMatch(range -> policy.getPurgeHorizon(tableId, range) >= timestamp);
     }
 
     /** Passes the grace period, and compacts until no tombstone and no moved data is left. */

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.replication.convergence.ConvergenceStatus;
+import dev.tutti.simulator.Layouts;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.model.Atom;
 import dev.tutti.simulator.model.Cell;
 import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.testkit.simulation.SimulatedDisk;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -20,7 +22,7 @@ class AuditTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void reportsNoLossOfLiveRowWhoseTombstoneShorterGracePeriodPurged(int auditingIndex) {
-        var scenario = new Scenario(1, 3, 3);
+        Scenario scenario = createScenarioWithPromptPurge();
         Atom value = scenario.createValue(0, 1);
         scenario.writeToAll(
                 scenario.createKey(0),
@@ -42,7 +44,7 @@ class AuditTest {
 
     @Test
     void reportsNoLossOfTombstoneThatShorterGracePeriodPurged() {
-        var scenario = new Scenario(1, 3, 3);
+        Scenario scenario = createScenarioWithPromptPurge();
         SimulatedNode purged = scenario.getNode(0);
         scenario.writeToAll(scenario.createKey(0), scenario.createDelete(0));
         scenario.passGrace();
@@ -56,6 +58,14 @@ class AuditTest {
                 purged.getDataNode().getShard(0).convergence().getStatus().counters();
         assertThat(counters.receivedRowCount()).isOne();
         assertThat(counters.auditRepairedRowCount()).isZero();
+    }
+
+    /** Purging waits for two request timeouts. With the default, the other replicas would flush and purge by themselves. */
+    private static Scenario createScenarioWithPromptPurge() {
+        return new Scenario(
+                1,
+                Layouts.createFixedLayout(3, 3, (int) Scenario.GRACE.toSeconds())
+                        .withRequestTimeout(Duration.ofMillis(200)));
     }
 
     @Test

@@ -184,8 +184,9 @@ class StaleTransferTest {
         return method.equals(pageMethod) || method.startsWith("hints.");
     }
 
+    /** A held page must outlast the grace period, and the release of its tombstone for purging. */
     private static ClusterLayout createLayout() {
         return Layouts.createFixedLayout(3, 3, (int) Scenario.GRACE.toSeconds())
-                .withTransferTimeout(Duration.ofSeconds(10));
+                .withTransferTimeout(Duration.ofSeconds(20));
     }
 }
