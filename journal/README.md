@@ -238,6 +238,7 @@
 ## bugs/disk-faults
 
 - [Compaction dropped blocks that were readable again](bugs/disk-faults/compaction-drops-readable-block.md)
+- [Full disks refused conditional deletes](bugs/disk-faults/conditional-deletes-on-full-disks.md)
 - [A damaged block made other keyspaces unavailable](bugs/disk-faults/damage-of-other-keyspace.md)
 - [A damaged file kept a full disk from dropping expired rows](bugs/disk-faults/damaged-file-blocks-purge.md)
 - [Deletes and `DROP` failed on a disk that another program had filled](bugs/disk-faults/filled-disk-memtables.md)
@@ -380,6 +381,7 @@
 ## bugs/replication
 
 - [A backdated batch stayed partial after a short outage](bugs/replication/backdated-batch-abandoned.md)
+- [An unfinished conditional write that outlives the grace period blocks its partition](bugs/replication/backdated-proposal-blocks-partition.md)
 - [Repeated pulls of one backlog exceed the simulator's limit](bugs/replication/backlog-pulls-exceed-deadline.md)
 - [Recent differences starved a range's backlog](bugs/replication/backlog-starved-by-recent-pulls.md)
 - [A replay abandoned a batch that its coordinator was starting](bugs/replication/batch-abandoned-while-started.md)

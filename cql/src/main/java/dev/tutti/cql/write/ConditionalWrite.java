@@ -2,7 +2,9 @@ package dev.tutti.cql.write;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.RowCursor;
@@ -109,7 +111,10 @@ final class ConditionalWrite implements RequestCallback<byte[]> {
                 timestamp,
                 TimeUnit.MICROSECONDS.convert(attempt.getShard().getSettings().maxTimestampLead()),
                 commitConsistency,
-                program.toByteArray());
+                program.toByteArray(),
+                attempt.getPlannedMetadata().isEnabled(ClusterFeature.DELETION_VOTES)
+                        && edits.isEmpty()
+                        && new Mutation(partition, rows).isDeletion());
         attempt.getShard().recycleBuffer(program);
         attempt.getContext().recordAccess(partition.token());
         attempt.reserveResult(firstPlan, true, _ -> {

@@ -146,7 +146,9 @@ public final class Replica {
     }
 
     private void admit(AdmittedWrite write) {
-        WriteAdmission admission = shard.storage().write(write.mutation, write);
+        WriteAdmission admission = write.responder.mayUseDiskReserve()
+                ? shard.storage().writeUrgently(write.mutation, write)
+                : shard.storage().write(write.mutation, write);
         switch (admission) {
             case ACCEPTED -> write.record();
             case OVERLOADED -> write.responder.respond(ReplicaStatus.OVERLOADED, 0);

@@ -14,6 +14,11 @@ public interface ReplicaResponder {
     /** Precedes the response to a read with {@link ReplicaRead#REPORTS_SUMMARY}. The last call describes its result. */
     default void recordSummary(PartitionSummary summary) {}
 
+    /** Returns whether a write serves a delete, so that a full disk admits it like one. */
+    default boolean mayUseDiskReserve() {
+        return false;
+    }
+
     default void respond(ReplicaStatus status, long detail) {
         respond(status, detail, ReadResult.EMPTY);
     }

@@ -16,6 +16,7 @@ import java.util.List;
  * @param maxLeadMicros the limit of the timestamps that clients may write, relative to the present
  * @param commitConsistency how many replicas must have the update before it is acknowledged; a QUORUM always has
  * @param program the conditions and operations, as the evaluator encodes them
+ * @param isDeletion whether the program writes only tombstones; sent only if true
  */
 public record ConditionalUpdate(
         ReadCommand read,
@@ -23,7 +24,8 @@ public record ConditionalUpdate(
         long minTimestamp,
         long maxLeadMicros,
         ConsistencyLevel commitConsistency,
-        byte[] program) {
+        byte[] program,
+        boolean isDeletion) {
     /**
      * The response to a conditional update.
      *
@@ -56,7 +58,8 @@ public record ConditionalUpdate(
                 minTimestamp,
                 maxLeadMicros,
                 commitConsistency,
-                program);
+                program,
+                isDeletion);
     }
 
     public void writeTo(ByteWriter output) {
@@ -69,6 +72,9 @@ public record ConditionalUpdate(
                 .writeVarLong(maxLeadMicros)
                 .writeByte(commitConsistency.ordinal())
                 .writeSizedBytes(program);
+        if (isDeletion) {
+            output.writeBoolean(true);
+        }
     }
 
     public static ConditionalUpdate readFrom(ByteReader input) {
@@ -84,6 +90,7 @@ public record ConditionalUpdate(
                 input.readLong(),
                 input.readVarLong(),
                 LEVELS[input.readUnsignedByte()],
-                input.readSizedBytes());
+                input.readSizedBytes(),
+                input.hasRemaining() && input.readBoolean());
     }
 }

@@ -302,6 +302,11 @@ final class PartitionAcceptor {
             replica.write(requireNonNull(fence), mutation, mutation.assignHlcTime(message.hlcTime()), this);
         }
 
+        @Override
+        public boolean mayUseDiskReserve() {
+            return message.servesDeletion();
+        }
+
         private void handleDurableVote() {
             if (slot == null) {
                 closeBallots(message.key(), message.committedBallot());

@@ -46,6 +46,7 @@ final class PaxosRound implements RequestCallback<VoteRequest> {
     private final TransactionContext transactions;
     private final PartitionQueue queue;
     private final long knownCommittedBallot;
+    private final boolean servesDeletion;
     private List<QueuedStatement> statements;
     private @Nullable RoundReads reads;
     private @Nullable VoteRequest prepare;
@@ -74,6 +75,19 @@ final class PaxosRound implements RequestCallback<VoteRequest> {
         this.queue = queue;
         this.statements = statements;
         this.knownCommittedBallot = knownCommittedBallot;
+        servesDeletion = hasOnlyDeletions(statements);
+    }
+
+    /** Returns whether statements have an update, and all updates only delete. */
+    private static boolean hasOnlyDeletions(List<QueuedStatement> statements) {
+        boolean hasDeletion = false;
+        for (QueuedStatement statement : statements) {
+            if (statement.update != null && !statement.update.isDeletion()) {
+                return false;
+            }
+            hasDeletion |= statement.update != null;
+        }
+        return hasDeletion;
     }
 
     /** @param minBallot {@link BallotRow#NO_BALLOT} to try without a promise, which suffices for reads unless a ballot is open */
@@ -98,7 +112,7 @@ final class PaxosRound implements RequestCallback<VoteRequest> {
                 transactions.isEnabled(ClusterFeature.OMITTED_ELEMENT_TOMBSTONES));
         prepare = VoteRequest.createPrepare(
                 transactions, queue.key, minBallot, knownCommittedBallot, reads, queue::tryReserveProposal, this);
-        prepare.start();
+        prepare.startVote(servesDeletion);
     }
 
     @Override
@@ -319,7 +333,7 @@ final class PaxosRound implements RequestCallback<VoteRequest> {
                         value.encode(),
                         judgedSeconds,
                         this)
-                .start();
+                .startVote(servesDeletion && new Mutation(queue.key, value.rows()).isDeletion());
     }
 
     /** The marker follows only a QUORUM of the commit, since ballots and rows are repaired separately. */

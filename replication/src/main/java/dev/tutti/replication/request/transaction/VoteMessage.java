@@ -20,6 +20,7 @@ import java.util.List;
  * @param proposal empty unless the step is ACCEPT
  * @param judgedSeconds see {@link BallotRow#judgedSeconds}; {@link BallotRow#NO_TIME} unless the step is ACCEPT
  * @param reads empty unless the step is PREPARE
+ * @param servesDeletion whether the round's updates only delete, so that a full disk stores the vote; sent only if true
  */
 record VoteMessage(
         Step step,
@@ -29,7 +30,8 @@ record VoteMessage(
         long committedBallot,
         byte[] proposal,
         long judgedSeconds,
-        List<RowRead> reads) {
+        List<RowRead> reads,
+        boolean servesDeletion) {
     /** The ordinal is the wire code. */
     enum Step {
         PREPARE,
@@ -44,7 +46,8 @@ record VoteMessage(
     private static final long OBJECT_OVERHEAD_BYTES = 96;
 
     VoteMessage withoutProposal() {
-        return new VoteMessage(step, key, hlcTime, ballot, committedBallot, Bytes.EMPTY, judgedSeconds, reads);
+        return new VoteMessage(
+                step, key, hlcTime, ballot, committedBallot, Bytes.EMPTY, judgedSeconds, reads, servesDeletion);
     }
 
     /** Returns about the heap that the key and the reads take. */
@@ -71,6 +74,9 @@ record VoteMessage(
             reads.get(index).command.writeTo(output);
             output.writeBoolean(reads.get(index).returnsRows);
         }
+        if (servesDeletion) {
+            output.writeBoolean(true);
+        }
     }
 
     static VoteMessage readFrom(ByteReader input) {
@@ -86,7 +92,8 @@ record VoteMessage(
                 input.readVarLong(),
                 input.readSizedBytes(),
                 input.readVarLong(),
-                readRowReads(input));
+                readRowReads(input),
+                input.hasRemaining() && input.readBoolean());
     }
 
     private static List<RowRead> readRowReads(ByteReader input) {

@@ -41,6 +41,7 @@ final class VoteRequest extends CoordinatedRequest<VoteRequest> {
     private long watermark = Convergence.NO_WATERMARK;
     private List<PrepareReply> replies = List.of();
     private IntPredicate proposalReserver = _ -> true;
+    private boolean servesDeletion;
 
     /** @param minBallot the ballot of an ACCEPT, the least that a PREPARE may draw, or {@link BallotRow#NO_BALLOT} */
     private VoteRequest(
@@ -133,6 +134,12 @@ final class VoteRequest extends CoordinatedRequest<VoteRequest> {
                 callback);
     }
 
+    /** Like {@link #start}; see {@link VoteMessage#servesDeletion}. */
+    void startVote(boolean isForDeletion) {
+        servesDeletion = isForDeletion;
+        start();
+    }
+
     long getBallot() {
         return ballot;
     }
@@ -162,7 +169,15 @@ final class VoteRequest extends CoordinatedRequest<VoteRequest> {
                 ? Math.max(minBallot, hlcTime)
                 : minBallot;
         var message = new VoteMessage(
-                step, key, hlcTime, ballot, committedBallot, proposal, judgedSeconds, readPlanner.apply(route));
+                step,
+                key,
+                hlcTime,
+                ballot,
+                committedBallot,
+                proposal,
+                judgedSeconds,
+                readPlanner.apply(route),
+                servesDeletion);
         new VoteAttempt(route, message, nowNanos).start(aliveMask);
         return null;
     }

@@ -8,21 +8,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.core.data.Tokens;
 import dev.tutti.core.memory.MemoryPool;
+import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.cql.types.Values;
 import dev.tutti.replication.DataNode;
+import dev.tutti.replication.NodeSettings;
 import dev.tutti.replication.replica.ReplicaStatus;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.TransactionStatistics;
+import dev.tutti.simulator.Layouts;
+import dev.tutti.simulator.cluster.ClusterLayout;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.simulator.scenario.transaction.PaxosScenario.Kind;
 import dev.tutti.simulator.statement.CqlClient;
 import dev.tutti.simulator.statement.CqlResponse;
+import dev.tutti.storage.StorageSettings;
+import dev.tutti.testkit.simulation.SimulatedDisk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -30,6 +37,7 @@ import org.junit.jupiter.api.Test;
 /** Conditional statements succeed, within bounded memory, wherever their coordinator reaches a working quorum. */
 class ConditionalAvailabilityTest {
     private static final String VALUES = "music.large_values";
+    private static final long DISK_RESERVE_BYTES = 4 << 20;
 
     private final PaxosScenario paxos = new PaxosScenario(true, 3_600);
     private final SimulatedNode first = paxos.first;
@@ -153,8 +161,57 @@ class ConditionalAvailabilityTest {
                 .isTrue();
 
         assertThat(responseSizes).isNotEmpty().allMatch(size -> size < 500);
-        String test = "UPDATE " + VALUES + " SET version = 2 WHERE k = 1 IF pending = {4000}";
-        assertThat(paxos.isApplied(paxos.start(second, test))).isTrue();
+        String select = "SELECT WRITETIME(version) FROM " + VALUES + " WHERE k = 1";
+        assertThat(paxos.getValues(paxos.start(second, select))).containsExactly((int) (futureTimestamp + 2));
+    }
+
+    @Test
+    void appliesConditionalDeleteOnFullDisks() {
+        var scenario = new Scenario(1, createLayoutWithDiskReserve());
+        CqlClient client = scenario.connectClient(0);
+        scenario.executeStatement(client, "CREATE TABLE " + VALUES + " (k int PRIMARY KEY, v int)");
+        String insert = "INSERT INTO " + VALUES + " (k, v) VALUES (1, 5) IF NOT EXISTS";
+        scenario.executeStatement(client, insert);
+        for (SimulatedNode node : scenario.cluster.getNodes()) {
+            SimulatedDisk disk = node.getMachine().getDisk();
+            disk.setCapacityBytes(disk.getUsedBytes() + DISK_RESERVE_BYTES / 2);
+        }
+        scenario.simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(scenario.executeStatement(client, "DELETE FROM " + VALUES + " WHERE k = 1 IF v = 5"))
+                .containsExactly(1);
+
+        CqlResponse refusal = scenario.simulation.await(client.execute(ConsistencyLevel.QUORUM, insert));
+        assertThat(refusal.error()).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(refusal.message()).contains("full disk");
+        assertThat(scenario.simulation.await(client.executeSerial("SELECT v FROM " + VALUES + " WHERE k = 1")))
+                .matches(response -> response.isSuccess() && response.values().isEmpty());
+    }
+
+    private static ClusterLayout createLayoutWithDiskReserve() {
+        ClusterLayout base = Layouts.createFixedLayout(3, 3, 3_600);
+        NodeSettings settings = base.settings();
+        StorageSettings tiny = StorageSettings.createTiny(8);
+        IntFunction<StorageSettings> storage = rangeCount -> new StorageSettings(
+                rangeCount,
+                tiny.memtableBytes(),
+                tiny.partitionCacheBytes(),
+                tiny.indexCacheBytes(),
+                tiny.blockBytes(),
+                tiny.logSegmentBytes(),
+                tiny.maxLogBytes(),
+                tiny.maxBacklogBytes(),
+                tiny.minSyncIntervalNanos(),
+                DISK_RESERVE_BYTES,
+                tiny.maintenanceIntervalNanos());
+        return new ClusterLayout(
+                3,
+                3,
+                1,
+                3,
+                3_600,
+                base.maxDiskLatency(),
+                new NodeSettings(settings.cluster(), storage, settings.convergence(), settings.request()));
     }
 
     /** Returns the responses to statements that all wait for one round. */

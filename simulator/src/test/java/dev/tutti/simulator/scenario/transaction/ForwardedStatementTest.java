@@ -159,14 +159,16 @@ class ForwardedStatementTest {
     void servesAllContendersInFewRounds() {
         CqlClient client = paxos.connect(first);
         paxos.simulation.await(client.getLogin());
-        long timestamp = paxos.scenario.getTimestamp();
+        // All updates must exceed this cell, so only their round can order their timestamps.
+        long timestamp = paxos.scenario.getTimestamp() + 1_900_000;
+        var _ = paxos.getValues(
+                paxos.start(first, "UPDATE " + TABLE + " USING TIMESTAMP " + timestamp + " SET a = 0" + ROW));
         List<Integer> values =
                 IntStream.range(0, 32).map(index -> 100 - index).boxed().toList();
         List<CompletableFuture<CqlResponse>> responses = values.stream()
                 .map(value -> client.execute(
                         ConsistencyLevel.QUORUM,
-                        "UPDATE " + TABLE + " SET a = " + value + ", l = l + [" + value + "]" + ROW + " IF b = null",
-                        timestamp))
+                        "UPDATE " + TABLE + " SET a = " + value + ", l = l + [" + value + "]" + ROW + " IF b = null"))
                 .toList();
 
         assertThat(responses).allMatch(paxos::isApplied);

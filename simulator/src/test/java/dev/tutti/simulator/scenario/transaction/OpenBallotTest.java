@@ -13,6 +13,7 @@ import dev.tutti.replication.DataNode;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.scenario.transaction.PaxosScenario.Kind;
 import dev.tutti.simulator.transaction.TransactionWorkload;
+import dev.tutti.testkit.junit.ExpectedFailure;
 import java.time.Duration;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -88,6 +89,22 @@ class OpenBallotTest {
         paxos.resumeRepair();
 
         assertThat(paxos.getValues(laterClaim)).containsExactly(0, 1);
+    }
+
+    @Test
+    @ExpectedFailure("error of the SERIAL read")
+    void servesPartitionWithBackdatedProposalWhileReplicaIsDown() {
+        var paxos = new PaxosScenario(false, 5);
+        paxos.hold(isOfKind(Kind.COMMIT));
+        var _ = paxos.startClaim(paxos.first, "a", 1);
+        paxos.first.getMachine().killProcess();
+        paxos.holdNothing();
+        paxos.resumeRepair();
+        paxos.simulation.runFor(Duration.ofSeconds(6));
+
+        assertThat(paxos.simulation.await(paxos.startRead(paxos.second)).error())
+                .as("error of the SERIAL read")
+                .isNull();
     }
 
     @Test

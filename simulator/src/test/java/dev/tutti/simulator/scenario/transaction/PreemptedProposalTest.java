@@ -92,11 +92,17 @@ class PreemptedProposalTest {
         shortGrace.holdNothing();
         shortGrace.resumeRepair();
         shortGrace.scenario.purge();
+        // The partition cache would still return the purged record. It admits a partition at its second read.
+        for (int index = 0; index < 200; index++) {
+            String delete = "DELETE FROM " + TABLE + " WHERE k = " + (2 + index / 4) + " AND c = 1 IF EXISTS";
+            assertThat(shortGrace.isApplied(shortGrace.start(shortGrace.second, delete)))
+                    .isFalse();
+        }
         assertThat(append).isNotDone();
 
         shortGrace.deliver(isOfKind(Kind.ACCEPT));
 
-        assertThat(shortGrace.simulation.await(append).error()).isIn(null, ErrorCode.WRITE_TIMEOUT);
+        assertThat(shortGrace.simulation.await(append).error()).isEqualTo(ErrorCode.WRITE_TIMEOUT);
         assertThat(shortGrace.read(shortGrace.third)).containsExactly(7);
     }
 }
