@@ -51,6 +51,7 @@ record DataShard(ShardContext context, Replica replica, Coordinator coordinator,
         var convergence =
                 new Convergence(settings.convergence(), loop, rpc, storage, cluster, metadata, scheduler, disk);
         metadata.addListener(convergence::onMetadataChanged);
+        storage.setDataLossSource(cluster::hasAcceptedDataLoss);
         var context =
                 new ShardContext(loop, shardLoop.transport(), rpc, cluster, metadata, scheduler, storage, convergence);
         return convergence.start().thenApply(_ -> serve(context, environment, settings, suspicions));

@@ -82,7 +82,9 @@ public record DiskOverride(ClusterMember cluster, List<ShardContext> shards, Mod
                         cluster.getControlRpc().getLocalEndpoint().address(),
                         data))
                 .orElse(CompletableFuture.completedFuture(null));
-        return record.thenCompose(_ -> cluster.trustVotes(mode != Mode.NOT_RESTORED))
+        return record.thenCompose(_ -> collectFromShards(
+                        shard -> shard.storageHealth().salvagePartitions().thenApply(_ -> List.of())))
+                .thenCompose(_ -> cluster.trustVotes(mode != Mode.NOT_RESTORED))
                 .thenCompose(_ -> collectFromShards(shard -> CompletableFuture.completedFuture(
                         shard.convergence().overrideReadReadiness(permitted::contains))))
                 .thenCompose(overridden -> collectFromShards(shard -> CompletableFuture.completedFuture(

@@ -2,6 +2,7 @@ package dev.tutti.storage;
 
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,16 @@ public interface StorageHealth {
      * all.
      */
     CompletableFuture<?> recoverDamagedBlocks();
+
+    /**
+     * Sets what tells whether the operator has accepted a data loss. A damaged block hides all rows of its partitions in
+     * its file, which a rebuild replaces. While source returns true, there may be no other copy, so a block hides only its
+     * own rows from then on, and a write may appear in part.
+     */
+    void setDataLossSource(BooleanSupplier source);
+
+    /** Applies a change of the {@link #setDataLossSource source} now, instead of at the next periodic check. */
+    CompletableFuture<Void> salvagePartitions();
 
     /** Returns whether a read error has kept a file from being opened. Each start tries again; until then nothing is purged. */
     boolean hasUnreadableFiles();

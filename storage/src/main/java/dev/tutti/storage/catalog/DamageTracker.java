@@ -9,12 +9,14 @@ import dev.tutti.storage.file.BlockVerifier;
 import dev.tutti.storage.file.DamagedBlock;
 import dev.tutti.storage.file.DamagedBlockException;
 import dev.tutti.storage.file.LiveFile;
+import dev.tutti.storage.rows.KeySelection;
 import dev.tutti.storage.task.StorageTasks;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,7 @@ public final class DamageTracker {
     private final int rangeCount;
     private final Set<BlockAddress> reportedBlocks = new HashSet<>();
     private Consumer<DamageReport> listener = _ -> {};
+    private BooleanSupplier isDataLossAccepted = () -> false;
     private @Nullable DamageReport report;
     private BitSet ranges;
     private long lastSequence;
@@ -83,6 +86,10 @@ public final class DamageTracker {
         listener = newListener;
     }
 
+    public void setDataLossSource(BooleanSupplier source) {
+        isDataLossAccepted = source;
+    }
+
     public @Nullable DamageReport getReport() {
         return report;
     }
@@ -109,7 +116,8 @@ public final class DamageTracker {
     /** Ignores a block that was already reported, or whose file compaction has read intact and replaced. */
     public void reportBlock(DamagedBlockException damage) {
         long fileId = damage.getFileId();
-        DamagedBlock block = damage.getBlock();
+        DamagedBlock block =
+                isDataLossAccepted.getAsBoolean() ? damage.getBlock().salvagePartitions() : damage.getBlock();
         if (!catalog.isLive(fileId) || !reportedBlocks.add(new BlockAddress(fileId, block.offset()))) {
             return;
         }
@@ -146,9 +154,31 @@ public final class DamageTracker {
                 .whenComplete((_, _) -> runningRecoveryCount--);
     }
 
-    /** Returns whether a report is unacknowledged or {@link #recoverBlocks} is running, so that no block may be dropped. */
+    /**
+     * If a data loss is accepted, shows the intact rows of the partitions that damaged blocks hide.
+     *
+     * @param invalidateCaches as for {@link #recoverBlocks}
+     */
+    public CompletableFuture<Void> salvagePartitions(Consumer<BitSet> invalidateCaches) {
+        if (!isSalvageDue()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return catalog.edit(List.of(), Manifest::salvagePartitions, () -> {
+            LOGGER.warn("A data loss was accepted, so the intact rows beside damaged blocks are served again");
+            invalidateCaches.accept(KeySelection.createAllRanges(rangeCount));
+        });
+    }
+
+    private boolean isSalvageDue() {
+        return isDataLossAccepted.getAsBoolean()
+                && catalog.getView().files().listAll().stream()
+                        .flatMap(source -> source.getDamagedBlocks().stream())
+                        .anyMatch(DamagedBlock::isSalvageable);
+    }
+
+    /** Returns whether a report is unacknowledged or hidden rows may be about to be shown, so that none may be dropped. */
     public boolean isUnresolved() {
-        return report != null || runningRecoveryCount > 0;
+        return report != null || runningRecoveryCount > 0 || isSalvageDue();
     }
 
     private static List<DamagedBlock> findIntactBlocks(LiveFile source) {

@@ -315,7 +315,19 @@ public record Manifest(
         return withFiles(files.stream()
                 .map(file -> file.id() == fileId
                         ? file.withDamagedBlocks(file.damagedBlocks().stream()
-                                .filter(block -> !blocks.contains(block))
+                                .filter(block ->
+                                        blocks.stream().noneMatch(removed -> removed.offset() == block.offset()))
+                                .toList())
+                        : file)
+                .toList());
+    }
+
+    /** See {@link DamagedBlock#isSalvaged}. */
+    public Manifest salvagePartitions() {
+        return withFiles(files.stream()
+                .map(file -> file.damagedBlocks().stream().anyMatch(DamagedBlock::isSalvageable)
+                        ? file.withDamagedBlocks(file.damagedBlocks().stream()
+                                .map(DamagedBlock::salvagePartitions)
                                 .toList())
                         : file)
                 .toList());

@@ -50,7 +50,7 @@ final class ShadowedDataProbe {
                 if (table.tableId() == key.tableId()
                         && table.minTimestamp() < minTimestamp
                         // A damaged block may turn out to be readable.
-                        && (source.isHiddenByDamage(key) || opener.open(source, key) != null)) {
+                        && (source.isAffectedByDamage(key) || opener.open(source, key) != null)) {
                     minTimestamp = table.minTimestamp();
                 }
             }

@@ -56,6 +56,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -153,6 +154,7 @@ public final class LsmEngine implements StorageEngine {
             indexLoader.loadNewFiles();
             writes.onTick();
             reads.resizeCache();
+            var _ = salvagePartitions();
             flushIfDiskIsFull();
             if (canUseReserve()) {
                 usedDeletionAllowanceBytes = 0;
@@ -441,6 +443,16 @@ public final class LsmEngine implements StorageEngine {
         return unreadableFiles
                 .reopenFiles(this::onAtomsAdded)
                 .thenCompose(_ -> damage.recoverBlocks(tasks, this::onAtomsAdded));
+    }
+
+    @Override
+    public void setDataLossSource(BooleanSupplier source) {
+        damage.setDataLossSource(source);
+    }
+
+    @Override
+    public CompletableFuture<Void> salvagePartitions() {
+        return damage.salvagePartitions(this::onAtomsAdded);
     }
 
     @Override

@@ -207,7 +207,14 @@ public final class LiveFile {
                                 && discard.getRanges().nextClearBit(firstRange) > lastRange);
     }
 
-    public boolean isHiddenByDamage(PartitionKey key) {
+    /** Returns whether a damaged block hides all rows of the partition in this file. */
+    boolean isHiddenByDamage(PartitionKey key) {
+        return !damagedBlocks.isEmpty()
+                && damagedBlocks.stream().anyMatch(block -> !block.isSalvaged() && block.spans(key));
+    }
+
+    /** Returns whether a damaged block may hold rows of the partition. */
+    public boolean isAffectedByDamage(PartitionKey key) {
         return !damagedBlocks.isEmpty() && damagedBlocks.stream().anyMatch(block -> block.spans(key));
     }
 

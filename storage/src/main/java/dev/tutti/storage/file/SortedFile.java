@@ -293,7 +293,13 @@ public final class SortedFile {
         long offset = index.getBlockOffset(entry);
         String message = "block at offset " + offset + " of " + store.getPath(id) + " is unreadable: " + cause;
         var block = new DamagedBlock(
-                offset, blockStart.tableId(), blockStart.token(), index.getTableId(entry), index.getToken(entry), true);
+                offset,
+                blockStart.tableId(),
+                blockStart.token(),
+                index.getTableId(entry),
+                index.getToken(entry),
+                true,
+                false);
         List<Integer> tableIds = summary.tables().stream()
                 .map(FileSummary.TableSummary::tableId)
                 .filter(tableId -> tableId >= block.firstTableId() && tableId <= block.lastTableId())

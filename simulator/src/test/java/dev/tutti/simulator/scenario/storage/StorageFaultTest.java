@@ -17,6 +17,7 @@ import dev.tutti.testkit.simulation.SimulatedDisk;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -103,6 +104,27 @@ class StorageFaultTest {
         assertThat(listFiles("quarantined-")).hasSize(isQuarantined ? 1 : 0);
         assertThat(listFiles("data-").contains(file)).isNotEqualTo(isQuarantined);
         scenario.requireAllReplicas(key, 1);
+    }
+
+    @Test
+    void keepsIntactRowsOfDamagedPartitionAfterAcceptedDataLoss() {
+        var single = new Scenario(1, 1, 1);
+        SimulatedNode owner = single.getNode(0);
+        single.writeToAll(
+                key,
+                IntStream.range(1, 41)
+                        .mapToObj(row -> single.createValue(row, row))
+                        .toArray(Atom[]::new));
+        single.damageAllRows(owner);
+        single.simulation.runFor(Duration.ofSeconds(10));
+
+        single.simulation.await(owner.getDataNode().trustDisk(DiskOverride.Mode.ACCEPT_DATA_LOSS));
+
+        List<Integer> values = single.getCopy(owner, key);
+        assertThat(values).hasSizeBetween(30, 39).endsWith(40);
+        single.simulation.runFor(Duration.ofSeconds(10));
+        single.compact(owner);
+        assertThat(single.getCopy(owner, key)).isEqualTo(values);
     }
 
     @Test
