@@ -240,6 +240,7 @@
 - [Compaction dropped blocks that were readable again](bugs/disk-faults/compaction-drops-readable-block.md)
 - [Full disks refused conditional deletes](bugs/disk-faults/conditional-deletes-on-full-disks.md)
 - [A damaged block made other keyspaces unavailable](bugs/disk-faults/damage-of-other-keyspace.md)
+- [An accepted data loss dropped the whole partition of a damaged block](bugs/disk-faults/damaged-block-drops-partition.md)
 - [A damaged file kept a full disk from dropping expired rows](bugs/disk-faults/damaged-file-blocks-purge.md)
 - [Deletes and `DROP` failed on a disk that another program had filled](bugs/disk-faults/filled-disk-memtables.md)
 - [Full disks never freed expired rows once a replica had missed a write](bugs/disk-faults/full-disk-expired-rows.md)
@@ -490,6 +491,7 @@
 - [One SELECT behind many range tombstones stopped every replica](bugs/storage/range-tombstone-read.md)
 - [Range deletes made a partition unreadable](bugs/storage/range-tombstones-unreadable.md)
 - [A start with another `shards` failed on a leftover file](bugs/storage/resharding-leftover-file.md)
+- [Root indexes with keys just under 512 bytes exhausted the heap](bugs/storage/root-indexes-exhaust-heap.md)
 
 ## bugs/tools
 

@@ -484,10 +484,7 @@ public final class LsmEngine implements StorageEngine {
                         .mapToLong(Memtable::getSizeBytes)
                         .sum(),
                 reads.getCache().getSizeBytes(),
-                store.getCachedIndexBytes()
-                        + files.stream()
-                                .mapToLong(SortedFile::getRootIndexBytes)
-                                .sum(),
+                store.getCachedIndexBytes(),
                 planner.getDebtBytes(),
                 files.stream()
                         .flatMap(file -> file.getSummary().tables().stream())

@@ -1,6 +1,7 @@
 package dev.tutti.storage.file;
 
 import dev.tutti.core.bytes.ByteReader;
+import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.PartitionKey;
 
@@ -160,6 +161,21 @@ final class CompactIndex extends BlockIndex {
         ByteReader key = openRowKey(findKey(entry));
         key.skip(key.readVarInt());
         return key.readVarInt();
+    }
+
+    /** Returns the separator of the last entry as a {@link FullKeyIndex} stores it, or no bytes if it is that of a token. */
+    byte[] copyLastKey() {
+        int entry = entryCount - 1;
+        int keyOffset = findKey(entry);
+        if (keyOffset < 0) {
+            return Bytes.EMPTY;
+        }
+        return FullKeyIndexBuilder.writeKey(
+                        openField(findPartition(keyOffset) + Long.BYTES).readSizedBytes(),
+                        openRowKey(keyOffset).readSizedBytes(),
+                        endsWithFragment(entry) ? getFragmentColumnId(entry) : ROW_END,
+                        new ByteWriter())
+                .toByteArray();
     }
 
     /** Returns where the entry's key starts, or -1. */

@@ -79,6 +79,7 @@ public final class FileStore {
         return directory.resolve("data-" + fileId + ".sst");
     }
 
+    /** Returns the heap of the cached segment indexes, and of the roots of all open files. */
     public long getCachedIndexBytes() {
         return indexCache.getSizeBytes();
     }

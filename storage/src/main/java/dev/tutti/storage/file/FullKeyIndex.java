@@ -3,6 +3,7 @@ package dev.tutti.storage.file;
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.PartitionKey;
+import java.util.BitSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +25,7 @@ final class FullKeyIndex extends BlockIndex {
 
     static final int HEADER_BYTES = 8;
 
-    private static final int DETACHED_KEY_HEAP_BYTES = 40;
-    private static final @Nullable DetachedKey[] NO_DETACHED_KEYS = new DetachedKey[0];
+    private static final BitSet NO_ENTRIES = new BitSet(0);
     private static final int TOKEN = 4;
     private static final int MAX_HLC_TIME = 12;
     private static final int BLOCK_OFFSET = 20;
@@ -40,8 +40,8 @@ final class FullKeyIndex extends BlockIndex {
     private final int filterStart;
     private final int keysStart;
 
-    /** By entry; empty if content has all keys. */
-    private final @Nullable DetachedKey[] detachedKeys;
+    /** The entries for which content has a {@link DetachedKey} instead of the key. */
+    private final BitSet detachedEntries;
 
     private final @Nullable KeyLoader keyLoader;
 
@@ -50,11 +50,11 @@ final class FullKeyIndex extends BlockIndex {
     }
 
     FullKeyIndex(byte[] content) {
-        this(content, NO_DETACHED_KEYS, null);
+        this(content, NO_ENTRIES, null);
     }
 
-    FullKeyIndex(byte[] content, @Nullable DetachedKey[] detachedKeys, @Nullable KeyLoader keyLoader) {
-        this.detachedKeys = detachedKeys;
+    FullKeyIndex(byte[] content, BitSet detachedEntries, @Nullable KeyLoader keyLoader) {
+        this.detachedEntries = detachedEntries;
         this.keyLoader = keyLoader;
         this.content = content;
         entryCount = Bytes.getInt(content, 0);
@@ -71,7 +71,7 @@ final class FullKeyIndex extends BlockIndex {
 
     @Override
     boolean hasDetachedKeys() {
-        return detachedKeys.length > 0;
+        return !detachedEntries.isEmpty();
     }
 
     static int selectFilterWord(long hash, int wordCount) {
@@ -114,7 +114,7 @@ final class FullKeyIndex extends BlockIndex {
 
     @Override
     int getSizeBytes() {
-        return content.length + detachedKeys.length * DETACHED_KEY_HEAP_BYTES;
+        return content.length + detachedEntries.size() / Byte.SIZE;
     }
 
     @Override
@@ -163,7 +163,7 @@ final class FullKeyIndex extends BlockIndex {
 
     @Override
     int compareKey(int entry, PartitionKey key, byte[] rowKey) {
-        if (findDetachedKey(entry) != null && key.bytes().length == 0 && rowKey.length == 0) {
+        if (detachedEntries.get(entry) && key.bytes().length == 0 && rowKey.length == 0) {
             // A search by token alone does no I/O.
             return 1;
         }
@@ -205,17 +205,11 @@ final class FullKeyIndex extends BlockIndex {
         Bytes.putInt(content, fieldOffset, (Bytes.getInt(content, fieldOffset) & HAS_COLUMN) | keyOffset);
     }
 
-    private @Nullable DetachedKey findDetachedKey(int entry) {
-        return detachedKeys.length == 0 ? null : detachedKeys[entry];
-    }
-
     private ByteReader openKey(int entry) {
-        DetachedKey detachedKey = findDetachedKey(entry);
-        if (detachedKey != null) {
-            byte[] key = Objects.requireNonNull(keyLoader).loadKey(entry, detachedKey);
-            return new ByteReader(key, 0, key.length);
-        }
         int offset = keysStart + getKeyOffset(entry);
-        return new ByteReader(content, offset, content.length - offset);
+        var input = new ByteReader(content, offset, content.length - offset);
+        return detachedEntries.get(entry)
+                ? new ByteReader(Objects.requireNonNull(keyLoader).loadKey(entry, DetachedKey.readFrom(input)))
+                : input;
     }
 }

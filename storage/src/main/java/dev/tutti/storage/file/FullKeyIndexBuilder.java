@@ -2,11 +2,9 @@ package dev.tutti.storage.file;
 
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
-import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.runtime.FileHandle;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
+import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayList;
 
 /** Writes the stored form of a {@link FullKeyIndex}. */
@@ -14,47 +12,53 @@ final class FullKeyIndexBuilder {
     /** About 1% false positives. */
     private static final int FILTER_BITS_PER_HASH = 12;
 
+    private static final int MAX_HELD_KEY_BYTES = 64 << 10;
+    private static final int INTS_PER_GAP = 3;
+
     private final ByteWriter entries = new ByteWriter();
     private final ByteWriter keys = new ByteWriter();
     private final LongArrayList filterHashes = new LongArrayList();
-    private final List<KeyGap> keyGaps = new ArrayList<>();
+
+    /** The entry, the length and the checksum of each detached key. */
+    private final IntArrayList keyGaps = new IntArrayList();
+
     private int detachedBytes;
     private int lastKeyStart;
     private int entryCount;
     private long maxHlcTime = Long.MIN_VALUE;
-
-    /** A key that belongs at keysOffset of keys. */
-    private record KeyGap(int keysOffset, DetachedKey key) {}
 
     interface ContentSink {
         void appendBytes(byte[] source, int offset, int length) throws IOException;
     }
 
     void addEntry(IndexEntry entry) {
-        PartitionKey lastKey = entry.separator().key();
-        int lastColumnId = entry.separator().columnId();
-        boolean hasColumn = lastColumnId != BlockIndex.ROW_END;
-        entries.writeInt(lastKey.tableId())
-                .writeLong(lastKey.token())
+        IndexEntry.Separator separator = entry.separator();
+        boolean hasColumn = separator.columnId() != BlockIndex.ROW_END;
+        entries.writeInt(separator.key().tableId())
+                .writeLong(separator.key().token())
                 .writeLong(entry.maxHlcTime())
                 .writeLong(entry.blockOffset())
                 .writeInt(entry.blockLength())
                 .writeInt(Math.addExact(keys.length(), detachedBytes) | (hasColumn ? FullKeyIndex.HAS_COLUMN : 0));
         lastKeyStart = keys.length();
-        keys.writeSizedBytes(lastKey.bytes()).writeSizedBytes(entry.separator().rowKey());
-        if (hasColumn) {
-            keys.writeVarInt(lastColumnId);
-        }
+        writeKey(separator.key().bytes(), separator.rowKey(), separator.columnId(), keys);
         entryCount++;
         maxHlcTime = Math.max(maxHlcTime, entry.maxHlcTime());
     }
 
-    /** Releases the last entry's key if it is long. The file has a copy of it that ends at copyEndOffset. */
-    void detachLastKey(long copyEndOffset) {
+    /** Appends the stored form of a separator's key to output, and returns output. */
+    static ByteWriter writeKey(byte[] partitionKey, byte[] rowKey, int columnId, ByteWriter output) {
+        output.writeSizedBytes(partitionKey).writeSizedBytes(rowKey);
+        return columnId == BlockIndex.ROW_END ? output : output.writeVarInt(columnId);
+    }
+
+    /** Releases the last entry's key if it is long, or if many keys are held. Its block must be a segment's index. */
+    void detachLastKey() {
         int length = keys.length() - lastKeyStart;
-        if (length >= DetachedKey.MIN_BYTES) {
-            int checksum = Bytes.computeChecksum(keys.array(), lastKeyStart, length);
-            keyGaps.add(new KeyGap(lastKeyStart, new DetachedKey(copyEndOffset - length, length, checksum)));
+        if (length >= (lastKeyStart < MAX_HELD_KEY_BYTES ? DetachedKey.MIN_BYTES : DetachedKey.MIN_ROOT_BYTES)) {
+            keyGaps.addInt(entryCount - 1);
+            keyGaps.addInt(length);
+            keyGaps.addInt(Bytes.computeChecksum(keys.array(), lastKeyStart, length));
             keys.truncate(lastKeyStart);
             detachedBytes = Math.addExact(detachedBytes, length);
         }
@@ -64,17 +68,22 @@ final class FullKeyIndexBuilder {
         return detachedBytes;
     }
 
-    /** Passes the stored form to sink in pieces, and reads the detached keys from file. Blocks. */
-    void streamContent(FileHandle file, ContentSink sink) throws IOException {
-        ByteWriter content = build();
+    /** Passes the stored form to sink in pieces, and reads the detached keys from their segments in file. Blocks. */
+    void streamContent(FileHandle file, long checksumSeed, ContentSink sink) throws IOException {
+        byte[] content = build().toByteArray();
+        var root = new FullKeyIndex(content);
         int start = 0;
-        for (KeyGap gap : keyGaps) {
-            int end = content.length() - keys.length() + gap.keysOffset();
-            sink.appendBytes(content.array(), start, end - start);
-            sink.appendBytes(gap.key().readBytes(file), 0, gap.key().length());
+        int gapBytes = 0;
+        for (int gap = 0; gap < keyGaps.size(); gap += INTS_PER_GAP) {
+            int entry = keyGaps.getInt(gap);
+            int end = content.length - keys.length() + root.getKeyOffset(entry) - gapBytes;
+            sink.appendBytes(content, start, end - start);
+            var key = new DetachedKey(0, keyGaps.getInt(gap + 1), keyGaps.getInt(gap + 2));
+            sink.appendBytes(key.readCopy(file, checksumSeed, root, entry), 0, key.length());
+            gapBytes += key.length();
             start = end;
         }
-        sink.appendBytes(content.array(), start, content.length() - start);
+        sink.appendBytes(content, start, content.length - start);
     }
 
     void addFilterHash(long hash) {

@@ -1,18 +1,25 @@
 package dev.tutti.storage.file;
 
 import java.util.ArrayDeque;
+import java.util.IdentityHashMap;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the memory of loaded segment indexes, evicting the oldest. A hit is one read of the file's own array and does
- * not come here. Thread-safe.
+ * not come here. The roots of the open files cannot be evicted, and take their memory from the same capacity. Thread-safe.
  */
 final class IndexCache {
     private record Slot(AtomicReferenceArray<@Nullable BlockIndex> segments, int segment) {}
 
+    /** A root keeps its keys on the heap only while all roots fit in this part of the capacity. */
+    private static final int ROOT_SHARE_DIVISOR = 4;
+
     private final long capacityBytes;
+    private final IdentityHashMap<Object, Integer> rootBytesByFile = new IdentityHashMap<>();
+    private final AtomicLong rootBytes = new AtomicLong();
     private final ArrayDeque<Slot> slots = new ArrayDeque<>();
 
     private final AtomicLong sizeBytes = new AtomicLong();
@@ -26,9 +33,30 @@ final class IndexCache {
             slots.add(new Slot(segments, segment));
             sizeBytes.addAndGet(index.getSizeBytes());
         }
-        while (sizeBytes.get() > capacityBytes) {
+        evictExcess();
+    }
+
+    /** Returns whether a further root of storedBytes may keep its keys on the heap. */
+    boolean admitsRootKeys(int storedBytes) {
+        return rootBytes.get() + storedBytes <= capacityBytes / ROOT_SHARE_DIVISOR;
+    }
+
+    /** Counts the root of the file that has those segments, until {@link #removeAll}. */
+    synchronized void addRoot(AtomicReferenceArray<@Nullable BlockIndex> segments, int heapBytes) {
+        rootBytesByFile.put(segments, heapBytes);
+        rootBytes.addAndGet(heapBytes);
+        evictExcess();
+    }
+
+    private void evictExcess() {
+        while (sizeBytes.get() > getSegmentCapacityBytes()) {
             evict(slots.remove());
         }
+    }
+
+    /** Segments keep at least half of the capacity, since every read needs one. */
+    private long getSegmentCapacityBytes() {
+        return Math.max(capacityBytes / 2, capacityBytes - rootBytes.get());
     }
 
     /** Releases the indexes of a closed file. */
@@ -37,6 +65,7 @@ final class IndexCache {
             evict(new Slot(segments, segment));
         }
         slots.removeIf(slot -> slot.segments().equals(segments));
+        rootBytes.addAndGet(-Objects.requireNonNullElse(rootBytesByFile.remove(segments), 0));
     }
 
     private void evict(Slot slot) {
@@ -47,10 +76,11 @@ final class IndexCache {
     }
 
     boolean isHalfFull() {
-        return sizeBytes.get() >= capacityBytes / 2;
+        return sizeBytes.get() >= getSegmentCapacityBytes() / 2;
     }
 
+    /** Includes the roots. */
     long getSizeBytes() {
-        return sizeBytes.get();
+        return sizeBytes.get() + rootBytes.get();
     }
 }

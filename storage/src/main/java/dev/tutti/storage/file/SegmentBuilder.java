@@ -1,6 +1,7 @@
 package dev.tutti.storage.file;
 
 import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.data.PartitionKey;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.LongArrayList;
@@ -24,18 +25,35 @@ final class SegmentBuilder {
 
     private static final int MAX_FULL_KEY_BYTES = 3 << 20;
 
+    /**
+     * Only a huge partition gives a file this many segments. The limits then grow with each such count, up to {@link
+     * #MAX_GROWTH_FACTOR} times, so that the root, which stays in memory, grows more slowly than the file.
+     */
+    private static final int SEGMENTS_PER_GROWTH_STEP = 4096;
+
+    private static final int MAX_GROWTH_FACTOR = 8;
+
+    private final int growthFactor;
     private final int maxEntryCount;
     private final List<IndexEntry> entries = new ArrayList<>();
     private final LongArrayList partitionHashes = new LongArrayList();
     private final LongArrayList rowHashes = new LongArrayList();
     private int flags;
     private int keyBytes;
+
+    /** The part of keyBytes that a {@link CompactIndex} does not store, since it has each partition key once. */
+    private int repeatedKeyBytes;
+
     private boolean needsFullKeys;
     private long maxHlcTime = Long.MIN_VALUE;
 
-    SegmentBuilder(int blockBytes) {
+    /** @param segment the number of earlier segments in the file */
+    SegmentBuilder(int blockBytes, int segment) {
+        growthFactor = Math.min(MAX_GROWTH_FACTOR, 1 + segment / SEGMENTS_PER_GROWTH_STEP);
         maxEntryCount = Math.clamp(
-                (long) blockBytes * blockBytes / BLOCK_BYTES_SQUARED_PER_ENTRY, MIN_ENTRY_COUNT, MAX_ENTRY_COUNT);
+                (long) growthFactor * blockBytes * blockBytes / BLOCK_BYTES_SQUARED_PER_ENTRY,
+                MIN_ENTRY_COUNT,
+                MAX_ENTRY_COUNT);
     }
 
     void addPartition(long partitionHash) {
@@ -57,6 +75,10 @@ final class SegmentBuilder {
     }
 
     void addEntry(IndexEntry entry) {
+        PartitionKey key = entry.separator().key();
+        if (!entries.isEmpty() && key.equals(entries.getLast().separator().key())) {
+            repeatedKeyBytes += key.bytes().length;
+        }
         entries.add(entry);
         keyBytes += entry.separator().getKeyBytes();
         needsFullKeys |= entry.separator().getKeyBytes() >= MIN_LONG_KEY_BYTES;
@@ -66,8 +88,9 @@ final class SegmentBuilder {
     boolean isFull() {
         return entries.size() >= maxEntryCount
                 || (needsFullKeys
-                        ? entries.size() >= MAX_FULL_KEY_ENTRY_COUNT || keyBytes >= MAX_FULL_KEY_BYTES
-                        : partitionHashes.size() + rowHashes.size() + keyBytes >= MAX_HASH_AND_KEY_BYTES);
+                        ? entries.size() >= growthFactor * MAX_FULL_KEY_ENTRY_COUNT || keyBytes >= MAX_FULL_KEY_BYTES
+                        : partitionHashes.size() + rowHashes.size() + keyBytes - repeatedKeyBytes
+                                >= growthFactor * MAX_HASH_AND_KEY_BYTES);
     }
 
     long getMaxHlcTime() {

@@ -64,7 +64,7 @@ public final class SortedFile {
             throw new UnsupportedFormatException(store.getPath(id), "compressionId=" + summary.compressionId());
         }
         compression = Compression.values()[summary.compressionId()];
-        root = (FullKeyIndex) readIndex(summaryOffset - trailer.rootLength(), trailer.rootLength(), this::loadRootKey);
+        root = readRoot(summaryOffset - trailer.rootLength(), trailer.rootLength());
         segments = new AtomicReferenceArray<>(root.getEntryCount());
         largePartitions = new LargePartitionFinder(root);
     }
@@ -83,7 +83,9 @@ public final class SortedFile {
     public static SortedFile open(FileStore store, long id, long sizeBytes, long version1Id) throws IOException {
         FileHandle handle = store.getFileSystem().open(store.getPath(id), FileSystem.Mode.READ);
         try {
-            return new SortedFile(store, id, sizeBytes, version1Id, handle);
+            var file = new SortedFile(store, id, sizeBytes, version1Id, handle);
+            store.getIndexCache().addRoot(file.segments, file.getRootIndexBytes());
+            return file;
         } catch (IOException | RuntimeException e) {
             handle.close();
             throw e;
@@ -101,10 +103,17 @@ public final class SortedFile {
         }
     }
 
+    /** Beyond the budget of root indexes, all but short keys stay in the file, and reads of it leave the loop. */
+    private FullKeyIndex readRoot(long offset, int length) throws IOException {
+        return store.getIndexCache().admitsRootKeys(length)
+                ? (FullKeyIndex) readIndex(offset, length, this::loadRootKey)
+                : new LargeIndexReader(this, offset, length).readIndex(DetachedKey.MIN_ROOT_BYTES, this::loadRootKey);
+    }
+
     private BlockIndex readIndex(long offset, int length, FullKeyIndex.KeyLoader keyLoader) throws IOException {
         return length < LargeIndexReader.MIN_BLOCK_BYTES
                 ? BlockIndex.decode(readMetadataBlock(offset, length))
-                : new LargeIndexReader(this, offset, length).readIndex(keyLoader);
+                : new LargeIndexReader(this, offset, length).readIndex(DetachedKey.MIN_BYTES, keyLoader);
     }
 
     /** Blocks. */
@@ -120,12 +129,16 @@ public final class SortedFile {
         }
     }
 
-    /** Searches cannot skip a key of the root, so the copy that ends the segment's index replaces a damaged one. */
+    /** Searches cannot skip a key of the root, so the copy in the segment's index replaces a damaged one. */
     private byte[] loadRootKey(int segment, DetachedKey key) {
         try {
             return loadKey(segment, key);
-        } catch (DamagedBlockException _) {
-            return loadKey(segment, key.locateCopy(root.getBlockOffset(segment) + root.getBlockLength(segment)));
+        } catch (DamagedBlockException damage) {
+            try {
+                return key.readCopy(handle, checksumSeed, root, segment);
+            } catch (IOException | MalformedDataException _) {
+                throw damage;
+            }
         }
     }
 
@@ -209,8 +222,9 @@ public final class SortedFile {
         return ranges;
     }
 
-    public int getRootIndexBytes() {
-        return root.getSizeBytes();
+    /** Returns the heap that this file takes for its root, and for the references to its cached segments. */
+    int getRootIndexBytes() {
+        return root.getSizeBytes() + Integer.BYTES * segments.length();
     }
 
     /** Blocks. No read may be running. */

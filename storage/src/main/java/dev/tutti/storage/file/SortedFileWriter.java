@@ -42,6 +42,7 @@ public final class SortedFileWriter {
     private @Nullable WrittenRow writtenRow;
     private @Nullable PartitionKey lastKey;
     private long partitionHash;
+    private int segmentCount;
     private int sectionRowCount;
     private int sectionRowsOffset;
     private int lastRowOffset;
@@ -56,7 +57,7 @@ public final class SortedFileWriter {
         this.fileId = fileId;
         blockBytes = options.blockBytes();
         encoder = new DataBlockEncoder(options.compression(), Trailer.computeChecksumSeed(uniqueId));
-        segment = new SegmentBuilder(store.getSettings().blockBytes());
+        segment = new SegmentBuilder(store.getSettings().blockBytes(), 0);
         output = new UnfinishedFile(store, fileId);
         summary = new FileSummaryBuilder(store.getSettings().rangeCount());
     }
@@ -184,9 +185,8 @@ public final class SortedFileWriter {
                     segment.getMaxHlcTime(),
                     getOffset(),
                     appendBlock(segment.build(options.maxFilterShare()), null)));
-            // If the key is long, the segment's index ends with a copy of it.
-            root.detachLastKey(getOffset());
-            segment = new SegmentBuilder(store.getSettings().blockBytes());
+            root.detachLastKey();
+            segment = new SegmentBuilder(store.getSettings().blockBytes(), ++segmentCount);
         }
         if (unwritten.length() >= SYNC_INTERVAL_BYTES && !isLast) {
             flushUnwritten();
@@ -211,12 +211,12 @@ public final class SortedFileWriter {
         int contentLength = Math.addExact(root.build().length(), root.getDetachedBytes());
         var checksum = new CRC32C();
         checksum.update(new ByteWriter().writeInt(contentLength).toByteArray());
-        root.streamContent(output.openHandle(), checksum::update);
         long seed = Trailer.computeChecksumSeed(uniqueId);
+        root.streamContent(output.openHandle(), seed, checksum::update);
         unwritten
                 .writeInt(BlockCodec.bindChecksum((int) checksum.getValue(), seed, getOffset()))
                 .writeInt(contentLength);
-        root.streamContent(output.openHandle(), (source, offset, length) -> {
+        root.streamContent(output.openHandle(), seed, (source, offset, length) -> {
             if (unwritten.writeBytes(source, offset, length).length() >= SYNC_INTERVAL_BYTES) {
                 flushUnwritten();
             }
