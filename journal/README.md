@@ -318,6 +318,7 @@
 
 - [The wait for admission was missing from a statement's age](bugs/limits/admission-wait-before-arrival.md)
 - [The kernel killed a node whose block cache shrank too late](bugs/limits/block-cache-shrinks-too-late.md)
+- [Busy programs beside a node starved its collector](bugs/limits/busy-neighbor-starves-collector.md)
 - [Many conditions on one list delayed other clients](bugs/limits/conditions-decode-column-repeatedly.md)
 - [The limits on a statement's cost refused statements that b18cc03 served](bugs/limits/cost-limits-refuse-valid-statements.md)
 - [Sorted files exhausted the descriptors](bugs/limits/descriptor-exhaustion.md)

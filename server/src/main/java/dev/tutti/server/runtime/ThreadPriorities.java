@@ -59,8 +59,6 @@ public final class ThreadPriorities {
     private static final int SCHED_BATCH = 3;
     private static final long SCHED_FLAG_RESET_ON_FORK = 1;
 
-    private static volatile boolean isLogPromoted;
-
     private enum Priority {
         /** The lowest real-time priority, which preempts every worker at once. Threads that it starts do not inherit it. */
         REAL_TIME_LOG(SCHED_FIFO, 0, 0),
@@ -71,8 +69,8 @@ public final class ThreadPriorities {
         LOG(SCHED_OTHER, -20, TimeUnit.MICROSECONDS.toNanos(200)),
         FOREGROUND(SCHED_OTHER, 0, TimeUnit.MICROSECONDS.toNanos(200)),
         /**
-         * On processors without a loop, beside a promoted log. Every loop is slower during a collection, and waits at a
-         * safepoint until the collector's threads have had a processor.
+         * The normal weight, because the loops stop for as long as the heap is full, and a lower one loses to every other
+         * program. Loops also wait at a safepoint until the collector's threads have had a processor.
          */
         COLLECTOR(SCHED_BATCH, 0, TimeUnit.MICROSECONDS.toNanos(700)),
         /**
@@ -123,8 +121,9 @@ public final class ThreadPriorities {
 
     /** Has no effect unless the process may raise its priority, as with systemd's LimitRTPRIO or LimitNICE. */
     static void promoteLogThread() {
-        isLogPromoted = (setBestEffortIoPriority() && setPriority(Linux.CURRENT_THREAD, Priority.REAL_TIME_LOG))
-                || setPriority(Linux.CURRENT_THREAD, Priority.LOG);
+        if (!setBestEffortIoPriority() || !setPriority(Linux.CURRENT_THREAD, Priority.REAL_TIME_LOG)) {
+            setPriority(Linux.CURRENT_THREAD, Priority.LOG);
+        }
     }
 
     /**
@@ -145,18 +144,18 @@ public final class ThreadPriorities {
     }
 
     /**
-     * Moves the optimizing compiler and the concurrent collector to the background and off the loops' processors. With
+     * Moves the optimizing compiler to the background, and it and the concurrent collector off the loops' processors. With
      * spare processors both compilers move. Otherwise C1 stays: while it waits for a busy CPU, the loops run in the
      * interpreter and keep that CPU busy. Threads that they start inherit that.
      */
     public static void demoteJvmWorkers(ProcessorAffinity affinity) {
         boolean hasSpareProcessors = affinity.hasSpareProcessors();
         Priority compilerPriority = hasSpareProcessors ? Priority.JVM_WORKER : Priority.BACKGROUND;
-        Priority collectorPriority = hasSpareProcessors && isLogPromoted ? Priority.COLLECTOR : compilerPriority;
+
         forEachThread((name, threadId) -> {
             boolean isCollector = startsWithAny(name, COLLECTOR_PREFIXES);
             if (isCollector || name.startsWith(C2_PREFIX) || (hasSpareProcessors && name.startsWith(C1_PREFIX))) {
-                setPriority(threadId, isCollector ? collectorPriority : compilerPriority);
+                setPriority(threadId, isCollector ? Priority.COLLECTOR : compilerPriority);
                 affinity.restrictWorker(threadId);
             }
         });

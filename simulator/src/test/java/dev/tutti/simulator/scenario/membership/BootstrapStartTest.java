@@ -50,9 +50,7 @@ class BootstrapStartTest {
         List<CompletableFuture<Outcome>> writes = startWrites();
         scenario.simulation.runFor(Duration.ofMillis(200));
 
-        assertThat(writes).anyMatch(write -> !write.isDone());
-        assertThat(writes.stream().filter(CompletableFuture::isDone).map(CompletableFuture::join))
-                .containsOnly(Outcome.ACKNOWLEDGED);
+        assertThat(writes).noneMatch(CompletableFuture::isDone);
     }
 
     @Test
