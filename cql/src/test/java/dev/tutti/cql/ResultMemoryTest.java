@@ -113,16 +113,18 @@ final class ResultMemoryTest {
 
     @Test
     void startsBacklogOfSmallReadsTogetherOnceMemoryIsFree() {
+        // After its large writes, the gate would start fewer statements of the other connection.
+        TestClient reader = node.connect();
         var selectSmall = new Query(SELECT_SMALL);
         var frames = new ByteWriter();
         for (int index = 0; index < 100; index++) {
-            frames.writeBytes(client.encode(index, selectSmall));
+            frames.writeBytes(reader.encode(index, selectSmall));
         }
         var holders = new ArrayList<Reservation>();
         do {
             holders.add(node.loop.getMemory().createReservation(MemoryPool.RESULT));
         } while (holders.getLast().tryResize(4 << 10));
-        client.send(frames.toByteArray());
+        reader.send(frames.toByteArray());
         node.simulation.runFor(Duration.ofMillis(10));
         long heldBytes = node.loop.getMemory().getReservedBytes(MemoryPool.RESULT);
         assertThat(node.service.getInFlightCount()).isEqualTo(100);
@@ -133,7 +135,7 @@ final class ResultMemoryTest {
 
         holders.forEach(Reservation::release);
 
-        assertThat(client.receiveAll()).hasSize(100).hasOnlyElementsOfType(Rows.class);
+        assertThat(reader.receiveAll()).hasSize(100).hasOnlyElementsOfType(Rows.class);
         assertThat(reservedBytesAtRead.getFirst()).isBetween(100L * (8 << 10), heldBytes);
     }
 
@@ -192,19 +194,25 @@ final class ResultMemoryTest {
 
     @Test
     void refusesAtOnceBeyondALongQueueThatMovesSlowly() {
+        // The gate would start too few reads of larger values to fill the queue.
+        Prepared insert = client.prepare("INSERT INTO t (k, v) VALUES (?, ?)");
+        for (int key = 0; key < LARGE_KEY_COUNT; key++) {
+            client.call(TestClient.createExecute(insert, TestClient.encodeInt(key), ByteBuffer.allocate(70 << 10)));
+        }
+        TestClient reader = node.connect();
         otherWork.forceResize(poolBytes);
-        sendReads(client, 1);
+        sendReads(reader, 1);
         node.simulation.runFor(Duration.ofSeconds(4));
         otherWork.release();
-        assertLargeRows(client.receiveAll(), 1);
+        assertThat(reader.receiveAll()).singleElement().isInstanceOf(Rows.class);
 
         otherWork.forceResize(poolBytes);
-        sendReads(client, 300);
-        assertThat(client.receiveAll())
+        sendReads(reader, 300);
+        assertThat(reader.receiveAll())
                 .hasSize(300 - 257)
                 .allSatisfy(
                         response -> assertThat(TestClient.formatError(response)).startsWith("OVERLOADED"));
-        client.getConnection().close();
+        reader.getConnection().close();
     }
 
     @Test

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -148,8 +149,7 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
             dispatchFrame(flags, streamId, opcode, frameBody, 0);
         } else if (gate.tryReserve(session, streamId, frameBody.remaining())) {
             byte[] body = frameBody.readBytes(frameBody.remaining());
-            long nowNanos = shard.getLoop().getClock().getMonotonicNanos();
-            gate.enqueue(session, new WaitingFrame(this, flags, streamId, opcode, body, nowNanos));
+            gate.enqueue(session, streamId, body.length, new WaitingFrame(this, flags, streamId, opcode, body));
         }
     }
 
@@ -157,16 +157,10 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
         return opcode == Frame.EXECUTE || opcode == Frame.QUERY || opcode == Frame.PREPARE || opcode == Frame.BATCH;
     }
 
-    private record WaitingFrame(
-            ClientConnection connection, int flags, int streamId, int opcode, byte[] body, long receivedNanos)
-            implements AdmissionGate.WaitingRequest {
+    private record WaitingFrame(ClientConnection connection, int flags, int streamId, int opcode, byte[] body)
+            implements LongConsumer {
         @Override
-        public int getBodyBytes() {
-            return body.length;
-        }
-
-        @Override
-        public void start(long waitNanos) {
+        public void accept(long waitNanos) {
             connection.dispatchFrame(flags, streamId, opcode, new ByteReader(body), waitNanos);
         }
     }

@@ -124,12 +124,14 @@ final class StatementHandler {
     /** Runs a compilation, off the loop if its text is long, and then the continuation on the loop. */
     private static <T> void compile(
             StatementAttempt attempt, long textLength, Supplier<T> compilation, Consumer<T> continuation) {
+        StatementContext context = attempt.getContext();
+        context.setTextLength(textLength);
         if (textLength <= MAX_INLINE_TEXT_LENGTH) {
             continuation.accept(compilation.get());
         } else {
             long byteCount = StatementParser.estimateMemoryBytes(textLength);
             attempt.continueAfter(
-                    attempt.getContext().getMemory().compileOnWorker(byteCount, compilation), continuation);
+                    context.holdSlotsDuring(context.getMemory().compileOnWorker(byteCount, compilation)), continuation);
         }
     }
 

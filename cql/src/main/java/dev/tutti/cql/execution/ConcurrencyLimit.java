@@ -3,7 +3,7 @@ package dev.tutti.cql.execution;
 import java.util.concurrent.TimeUnit;
 
 /**
- * How many requests a shard runs at once. A burst or a stall may run maxCount. Once requests have to wait, more
+ * The number of slots of a {@link SlotPool}. A cheap request holds one. A burst or a stall may run maxCount. Once requests have to wait, more
  * concurrency adds latency and no goodput, so the limit is at most {@link #OVERLOADED_COUNT}. It falls further while
  * requests are slow or replicas refuse them. See journal/design/overload.md. Not thread-safe.
  */
@@ -23,6 +23,8 @@ final class ConcurrencyLimit {
     private static final int STEP_DIVISOR = 4;
 
     private final int maxCount;
+    private final boolean allowsBursts;
+    private int minCount = MIN_COUNT;
     private int count;
     private long periodStartNanos;
     private long requestCount;
@@ -31,9 +33,27 @@ final class ConcurrencyLimit {
     private boolean hasWaitedInPeriod;
 
     ConcurrencyLimit(int maxCount, long nowNanos) {
+        this(maxCount, true, nowNanos);
+    }
+
+    private ConcurrencyLimit(int maxCount, boolean allowsBursts, long nowNanos) {
         this.maxCount = maxCount;
-        count = maxCount;
+        this.allowsBursts = allowsBursts;
+        count = allowsBursts ? maxCount : Math.min(MIN_COUNT, maxCount);
         periodStartNanos = nowNanos;
+    }
+
+    /** Returns a limit that starts at {@link #MIN_COUNT}, and rises only while requests wait for it. */
+    static ConcurrencyLimit createWithoutBursts(int maxCount, long nowNanos) {
+        return new ConcurrencyLimit(Math.min(maxCount, OVERLOADED_COUNT), false, nowNanos);
+    }
+
+    void setMinCount(int newMinCount) {
+        minCount = newMinCount;
+    }
+
+    boolean isOverloaded() {
+        return count < maxCount;
     }
 
     int getCount() {
@@ -68,9 +88,11 @@ final class ConcurrencyLimit {
             return;
         }
         if (slowCount * SLOW_SHARE_DIVISOR > requestCount || refusedCount * REFUSED_SHARE_DIVISOR > requestCount) {
-            count = Math.clamp(count - count / STEP_DIVISOR, MIN_COUNT, OVERLOADED_COUNT);
-        } else {
-            count = hasWaitedInPeriod ? Math.min(count + count / STEP_DIVISOR, OVERLOADED_COUNT) : maxCount;
+            count = Math.clamp(count - count / STEP_DIVISOR, minCount, OVERLOADED_COUNT);
+        } else if (hasWaitedInPeriod) {
+            count = Math.min(count + count / STEP_DIVISOR, OVERLOADED_COUNT);
+        } else if (allowsBursts) {
+            count = maxCount;
         }
         count = Math.min(count, maxCount);
         periodStartNanos = nowNanos;

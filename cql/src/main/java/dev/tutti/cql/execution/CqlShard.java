@@ -44,7 +44,6 @@ public final class CqlShard {
     private final TraceStore traces;
     private final RequestObserver observer;
     private final Map<Plan, ResultEstimate> resultEstimates = new WeakHashMap<>();
-    private final ConcurrencyLimit concurrencyLimit;
     private final AdmissionGate admissionGate;
     private final RequestPacer pacer;
     private final BackgroundQueue backgroundQueue;
@@ -55,9 +54,6 @@ public final class CqlShard {
     private long timeUuidLowBits = generateTimeUuidLowBits();
     private long lastTimeUuidTicks;
     private int waitingCount;
-
-    /** The connections with a request in flight. */
-    private int busyConnectionCount;
 
     private @Nullable ByteWriter spareBuffer;
 
@@ -78,11 +74,9 @@ public final class CqlShard {
         writeGate = cluster.getSchemaChanges().createWriteGate(settings.toSchemaChangeSettings());
         this.traces = traces;
         this.observer = observer;
-        concurrencyLimit = new ConcurrencyLimit(
-                settings.maxInFlightRequestsPerShard(), loop.getClock().getMonotonicNanos());
         pacer = dataService.getPacer();
         backgroundQueue = new BackgroundQueue(loop, pacer);
-        admissionGate = new AdmissionGate(this, concurrencyLimit, shardCount);
+        admissionGate = new AdmissionGate(this, shardCount);
     }
 
     public AdmissionGate getAdmissionGate() {
@@ -163,14 +157,6 @@ public final class CqlShard {
         inFlightCount.setOpaque(inFlightCount.getPlain() + delta);
     }
 
-    void addBusyConnectionCount(int delta) {
-        busyConnectionCount += delta;
-    }
-
-    int getBusyConnectionCount() {
-        return busyConnectionCount;
-    }
-
     /** Records a request that the {@link AdmissionGate} has refused after waitNanos. */
     void recordRefusal(long waitNanos) {
         observer.recordRequest(
@@ -186,19 +172,13 @@ public final class CqlShard {
             RequestKind kind,
             @Nullable ErrorCode error,
             long arrivalNanos,
-            long startNanos,
+            long nowNanos,
             boolean isBackground,
             String description,
             long token) {
-        long nowNanos = loop.getClock().getMonotonicNanos();
         if (error == null && kind != RequestKind.OTHER && !isBackground) {
             pacer.recordLiveRequest();
-            concurrencyLimit.recordSuccess(nowNanos - startNanos, nowNanos);
-        } else if (error == ErrorCode.OVERLOADED || error == ErrorCode.WRITE_FAILURE) {
-            // A write that replicas refuse gets WriteFailure, since another may have applied it.
-            concurrencyLimit.recordRefusal(nowNanos);
         }
-        admissionGate.scheduleStart();
         observer.recordRequest(index, kind, error, nowNanos - arrivalNanos, description, token);
     }
 

@@ -18,6 +18,7 @@ public final class EvaluationBudget {
     private final long maxRequestBytes;
     private long heldBytes;
     private long processedBytes;
+    private long earlierStepBytes;
 
     public EvaluationBudget(long maxRequestBytes) {
         this.maxRequestBytes = maxRequestBytes;
@@ -56,6 +57,12 @@ public final class EvaluationBudget {
 
     /** Starts a step, such as some rows of one read's result. The number of steps has other bounds. */
     public void beginStep() {
+        earlierStepBytes += processedBytes;
         processedBytes = 0;
+    }
+
+    /** Returns the work of all steps. */
+    long getTotalBytes() {
+        return earlierStepBytes + processedBytes;
     }
 }

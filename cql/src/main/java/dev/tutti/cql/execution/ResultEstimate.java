@@ -38,6 +38,11 @@ final class ResultEstimate {
                 : (expectedBytes / LIMIT_STEP_BYTES + 2) * LIMIT_STEP_BYTES;
     }
 
+    /** Returns the size of a read's result, or 0 while that is unknown. */
+    long getResultBytes() {
+        return Math.max(0, resultBytes);
+    }
+
     /** Returns what a statement is likely to hold besides the result of one read. */
     long getHeldBytes() {
         return Math.max(0, heldBytes);

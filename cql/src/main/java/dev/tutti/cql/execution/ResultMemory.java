@@ -66,6 +66,7 @@ public final class ResultMemory {
     /** Reserves what the statement is expected to need, and returns null, or else a future for that. */
     @Nullable
     CompletableFuture<Void> start(boolean readsReplicas, long startNanos) {
+        attempt.getContext().expectResult(estimate.getResultBytes());
         long minBaseBytes = baseBytes;
         long byteCount = estimateReservation(minBaseBytes, readsReplicas);
         ResultQueue queue = attempt.getSession().getResultQueue(byteCount);
@@ -106,6 +107,7 @@ public final class ResultMemory {
         }
         readBytes += byteCount;
         inFlightBytes += byteCount;
+        attempt.getContext().addWork(1, 0);
         return true;
     }
 
@@ -122,6 +124,7 @@ public final class ResultMemory {
     public void holdResult(int resultBytes) {
         estimate.recordResult(resultBytes);
         readBytes += resultBytes;
+        attempt.getContext().addWork(0, resultBytes);
     }
 
     public void releaseResult(int resultBytes) {
@@ -138,6 +141,7 @@ public final class ResultMemory {
     /** Covers the listed partitions that the statement holds from now on. */
     public boolean tryHoldRangeScan(long byteCount) {
         rangeScanBytes = byteCount;
+        attempt.getContext().addWork(0, byteCount);
         return coverOrRetry(0);
     }
 

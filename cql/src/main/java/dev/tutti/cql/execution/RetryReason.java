@@ -22,4 +22,7 @@ public sealed interface RetryReason {
 
     /** The statement waits in the {@link BackgroundQueue} until turn completes. */
     record BackgroundTurn(CompletableFuture<Void> turn) implements RetryReason {}
+
+    /** The statement waits in one of the {@link SlowReplicaPools} until turn completes. */
+    record SlowReplica(CompletableFuture<Void> turn) implements RetryReason {}
 }

@@ -29,7 +29,8 @@ public final class Session {
 
     private final CqlShard shard;
     private final ResponseWriter responses;
-    private final AdmissionGate.Queue admissionQueue = new AdmissionGate.Queue();
+    private final SlotPool.Account account;
+    private final CostEstimate cost = new CostEstimate();
     private final ClientCounter counter;
     private final ResultQueue smallResults;
     private final ResultQueue largeResults;
@@ -67,6 +68,7 @@ public final class Session {
     public Session(CqlShard shard, ResponseWriter responses) {
         this.shard = shard;
         this.responses = responses;
+        account = new SlotPool.Account(shard.getAdmissionGate().getPool(), this);
         counter = new ClientCounter(responses.getRemoteAddress());
         smallResults = new ResultQueue(shard, responses, false);
         largeResults = new ResultQueue(shard, responses, true);
@@ -104,8 +106,13 @@ public final class Session {
         return responses;
     }
 
-    AdmissionGate.Queue getAdmissionQueue() {
-        return admissionQueue;
+    /** Returns the connection's account in the shard's shared pool. */
+    SlotPool.Account getAccount() {
+        return account;
+    }
+
+    CostEstimate getCost() {
+        return cost;
     }
 
     /** A small statement waits behind no large one, of any connection. */
@@ -188,9 +195,6 @@ public final class Session {
     }
 
     void addInFlightCount(int delta) {
-        if (inFlightCount == 0 || inFlightCount + delta == 0) {
-            shard.addBusyConnectionCount(delta);
-        }
         inFlightCount += delta;
         shard.addInFlightCount(delta);
     }

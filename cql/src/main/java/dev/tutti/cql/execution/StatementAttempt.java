@@ -10,6 +10,7 @@ import dev.tutti.cluster.schema.WriteGate;
 import dev.tutti.cluster.time.RequestTime;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.MalformedDataException;
+import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.runtime.Clock;
 import dev.tutti.cql.RequestObserver.RequestKind;
 import dev.tutti.cql.execution.PlanFence.Verdict;
@@ -195,6 +196,18 @@ public final class StatementAttempt {
         return !isEnded;
     }
 
+    /**
+     * Call it before a request for key is sent, and before {@link #tryBeginWrite}. Returns false if the attempt has ended, as
+     * it does when it has to wait for its turn at a slow replica.
+     */
+    public boolean tryUseReplicas(PartitionKey key, ConsistencyLevel consistency) {
+        CompletableFuture<Void> turn = isEnded ? null : context.acquireReplicaTurn(key, consistency);
+        if (turn != null) {
+            retry(new RetryReason.SlowReplica(turn));
+        }
+        return !isEnded;
+    }
+
     /** Requires {@link #reserveResult}. */
     public ResultMemory getResultMemory() {
         return requireNonNull(resultMemory);
@@ -364,8 +377,15 @@ public final class StatementAttempt {
     }
 
     private void finishResult() {
-        isEnded = true;
+        end();
         context.finish(null);
+    }
+
+    private void end() {
+        isEnded = true;
+        if (budget != null) {
+            context.addWork(0, budget.getTotalBytes());
+        }
     }
 
     /**
@@ -379,7 +399,7 @@ public final class StatementAttempt {
         } else if (!mayBeApplied && evaluateFence() == Verdict.PLAN_AGAIN) {
             retry(RetryReason.OUTDATED_PLAN);
         } else if (!isEnded) {
-            isEnded = true;
+            end();
             context.refuse(error);
         }
     }
@@ -396,7 +416,7 @@ public final class StatementAttempt {
     }
 
     StatementAttempt endAndCreateNext() {
-        isEnded = true;
+        end();
         context.getMemory().release(true);
         return new StatementAttempt(context, planner);
     }
@@ -425,7 +445,9 @@ public final class StatementAttempt {
         var _ = future.whenCompleteAsync(
                 (result, failure) -> {
                     if (failure == null) {
+                        long stepStartNanos = shard.getLoop().getClock().getMonotonicNanos();
                         runUnlessEnded(() -> continuation.accept(result));
+                        context.recordStep(stepStartNanos);
                     } else {
                         fail(failure);
                     }

@@ -2,6 +2,7 @@ package dev.tutti.cql.execution;
 
 import dev.tutti.cluster.schema.WriteGate;
 import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.runtime.Clock;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.cql.RequestObserver;
@@ -12,6 +13,7 @@ import dev.tutti.cql.protocol.Frame;
 import dev.tutti.cql.protocol.QueryOptions;
 import dev.tutti.cql.trace.TraceRecorder;
 import dev.tutti.replication.request.ClientAttempt;
+import dev.tutti.replication.request.ConsistencyLevel;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -23,9 +25,11 @@ import org.slf4j.LoggerFactory;
  * One statement request, from its admission to its single response: all that outlives a {@link StatementAttempt}.
  * Confined to the shard's loop.
  */
-public final class StatementContext {
+public final class StatementContext extends SlotHolder {
     static final String DEFAULT_DESCRIPTION = "statement";
 
+    private static final int TEXT_LENGTH_PER_SLOT = 256;
+    private static final long MAX_PARSE_NANOS_PER_CHAR = 1_000;
     private static final Logger LOGGER = LoggerFactory.getLogger(StatementContext.class);
 
     private final Session session;
@@ -40,6 +44,11 @@ public final class StatementContext {
     private boolean hasAccessedPartition;
     private List<String> warnings = List.of();
     private int outdatedPlanCount;
+
+    /** The cost of the statement's requests and results so far; see {@link CostEstimate}. */
+    private long workNanos;
+
+    private int textLength;
 
     /** What the statement holds of the {@link BackgroundQueue}; zero for a live one. */
     private int backgroundWeight;
@@ -58,6 +67,87 @@ public final class StatementContext {
         arrivalNanos = startNanos - waitNanos;
         memory = new StatementMemory(session);
         session.addInFlightCount(1);
+        getGate().getPool().grantSlots(session.getAccount(), this, startNanos);
+    }
+
+    private AdmissionGate getGate() {
+        return session.getShard().getAdmissionGate();
+    }
+
+    /** Records that a step of the statement has run on the loop from stepStartNanos until now. */
+    void recordStep(long stepStartNanos) {
+        long nanos = session.getShard().getLoop().getClock().getMonotonicNanos() - stepStartNanos;
+        getGate().recordLoopTime(classIndex, nanos);
+        // A read or write wakes other threads, which often preempt this one. Apart from parsing, addWork has its cost.
+        session.getCost()
+                .recordLoopTime(
+                        kind == RequestKind.OTHER ? nanos : Math.min(nanos, textLength * MAX_PARSE_NANOS_PER_CHAR));
+    }
+
+    /** Records the length of the CQL text that the statement has to parse. */
+    public void setTextLength(long length) {
+        textLength = (int) length;
+    }
+
+    /** Counts requests to replicas, and bytes that the statement receives or evaluates, toward its cost. */
+    public void addWork(int requestCount, long byteCount) {
+        workNanos += requestCount * CostEstimate.REQUEST_NANOS + byteCount * CostEstimate.BYTE_NANOS;
+    }
+
+    public void recordExaminedRow() {
+        workNanos += CostEstimate.ROW_NANOS;
+    }
+
+    /** Takes the slots for a result of byteCount, which the plan predicts better than the connection's past does. */
+    void expectResult(long byteCount) {
+        int count = CostEstimate.computeSlotCount(byteCount * CostEstimate.BYTE_NANOS);
+        if (account != null && count > slotCount) {
+            setSlotCount(Math.max(slotCount, account.pool.limitCostSlots(count)));
+        }
+    }
+
+    /**
+     * Returns how many of its requestCount requests the statement may have in flight, at least one. If that is below
+     * maxCount, a later call may return more.
+     */
+    public int acquireWindow(int requestCount, int maxCount) {
+        if (requestCount <= 1) {
+            return 1;
+        }
+        int desiredCount = Math.min(requestCount, Math.min(maxCount, MAX_SLOT_COUNT));
+        if (account != null && desiredCount > slotCount) {
+            session.getCost().recordWidth(requestCount);
+            account.pool.tryRaiseSlots(this, desiredCount);
+        }
+        int windowCount = Math.min(desiredCount, slotCount);
+        roundCount = Math.ceilDiv(requestCount, windowCount);
+        return windowCount;
+    }
+
+    /**
+     * Holds slots for a statement of unknown width until compilation completes. Long text is mostly a batch, and many
+     * could otherwise start before the first has taken its slots.
+     */
+    public <T> CompletableFuture<T> holdSlotsDuring(CompletableFuture<T> compilation) {
+        int previousCount = slotCount;
+        setSlotCount(Math.clamp(textLength / TEXT_LENGTH_PER_SLOT, previousCount, MAX_SLOT_COUNT));
+        return compilation.whenComplete((_, _) -> setSlotCount(previousCount));
+    }
+
+    private void setSlotCount(int count) {
+        if (account != null) {
+            account.pool.setSlotCount(this, count);
+        }
+    }
+
+    /** Returns null if the statement may send a request for key now, or else a future for its turn at a slow replica. */
+    @Nullable
+    CompletableFuture<Void> acquireReplicaTurn(PartitionKey key, ConsistencyLevel consistency) {
+        lastKey = key;
+        lastConsistency = consistency;
+        SlowReplicaPools pools = getGate().getSlowReplicaPools();
+        SlotPool pool = pools.findPool(this);
+        return pool == null ? null : pools.acquireSlots(this, pool);
     }
 
     /** Traces the request from here on. Reserve {@link TraceRecorder#MAX_BYTES} first. */
@@ -219,16 +309,35 @@ public final class StatementContext {
         if (isBackground()) {
             session.getShard().getBackgroundQueue().release(backgroundWeight);
         }
+        long nowNanos = session.getShard().getLoop().getClock().getMonotonicNanos();
+        releaseSlots(error, nowNanos);
         // The wait for a turn is intended, and must not raise the latency that alerts watch.
         session.getShard()
                 .recordRequest(
-                        kind,
-                        error,
-                        arrivalNanos + backgroundWaitNanos,
-                        startNanos,
-                        isBackground(),
-                        description,
-                        token);
+                        kind, error, arrivalNanos + backgroundWaitNanos, nowNanos, isBackground(), description, token);
+    }
+
+    /** Reports the outcome to the limit of the pool whose replicas the statement has waited for. */
+    private void releaseSlots(@Nullable ErrorCode error, long nowNanos) {
+        long latencyNanos = roundCount == 1 ? nowNanos - grantNanos : (nowNanos - grantNanos) / roundCount;
+        // A write that replicas refuse gets WriteFailure, since another may have applied it.
+        boolean isRefused = error == ErrorCode.OVERLOADED || error == ErrorCode.WRITE_FAILURE;
+        if (isRefused || latencyNanos > ConcurrencyLimit.SLOW_NANOS) {
+            getGate().getSlowReplicaPools().moveIfReplicaIsSlow(this);
+        }
+        if (account == null) {
+            return;
+        }
+        SlotPool pool = account.pool;
+        if (isRefused) {
+            pool.limit.recordRefusal(nowNanos);
+        } else if (error == null && kind != RequestKind.OTHER && !isBackground()) {
+            pool.limit.recordSuccess(latencyNanos, nowNanos);
+        }
+        pool.releaseSlots(this);
+        addWork(0, memory.getBodyBytes());
+        session.getCost().recordWork(Math.max(workNanos, CostEstimate.REQUEST_NANOS), kind != RequestKind.OTHER);
+        getGate().scheduleStart();
     }
 
     /** Passes a write through the shard's gate, which orders it by clientTimestampMicros. */

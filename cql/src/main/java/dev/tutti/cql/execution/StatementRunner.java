@@ -17,6 +17,7 @@ public final class StatementRunner {
     /** Runs planner with a first attempt, and with a new one after each retry, until an attempt responds. */
     public static void run(StatementContext context, Planner planner) {
         start(new StatementAttempt(context, planner), context.getStartNanos());
+        context.recordStep(context.getStartNanos());
     }
 
     private static void start(StatementAttempt attempt, long nowNanos) {
@@ -43,6 +44,7 @@ public final class StatementRunner {
             case RetryReason.UnconfirmedClock(RequestTime time, long maxLagMicros) ->
                 confirmClock(next, time, maxLagMicros);
             case RetryReason.BackgroundTurn(var turn) -> turn;
+            case RetryReason.SlowReplica(var turn) -> turn;
             case RetryReason.IntentConflict(var intentsEnd) -> waitUntilIntentsEnd(next, intentsEnd);
         };
         next.continueAfter(

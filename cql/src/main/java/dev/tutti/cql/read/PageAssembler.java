@@ -167,7 +167,12 @@ final class PageAssembler {
 
     /** Starts what the window allows, responds if nothing is left, and returns whether a result is ready. */
     private boolean startReads() {
-        while (cursorCount < Math.min(maxCursorCount, collector.getCapacity()) && !attempt.isEnded()) {
+        // The partitions of a range scan mostly come with their results.
+        int windowCount = listedPartitions.isEmpty()
+                ? attempt.getContext().acquireWindow(keys.size(), MAX_CONCURRENT_READ_COUNT)
+                : MAX_CONCURRENT_READ_COUNT;
+        while (cursorCount < Math.min(Math.min(maxCursorCount, windowCount), collector.getCapacity())
+                && !attempt.isEnded()) {
             if (nextKeyIndex < keys.size()) {
                 ReadResult listedResult = listedPartitions.isEmpty()
                         ? null

@@ -255,6 +255,7 @@ final class PartitionCursor implements RequestCallback<ReadResult> {
                 examinedRowCount = collector.getCapacity() == 0 ? 0 : rowIndex;
                 return getBoundaryBefore(row.copyRowKey());
             }
+            page.attempt.getContext().recordExaminedRow();
             if (filter != null && !filter.matchesRow()) {
                 continue;
             }

@@ -55,7 +55,7 @@ public final class ReservingStore implements PartitionSource {
         attempt.getContext().recordAccess(command.key().token());
         int limitBytes = memory.getReadLimitBytes();
         long byteCount = limitBytes + sliceBytes;
-        if (!memory.tryBeginRead(byteCount)) {
+        if (!attempt.tryUseReplicas(command.key(), consistency) || !memory.tryBeginRead(byteCount)) {
             return;
         }
         var exchange = new Exchange<ReadResult>(byteCount, callback) {

@@ -17,6 +17,7 @@ import dev.tutti.replication.request.ReplicaBinding;
 import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
 import dev.tutti.replication.request.RequestTrace;
+import dev.tutti.replication.request.SlowReplicas;
 import dev.tutti.replication.request.WriteAcknowledgement;
 import dev.tutti.replication.scheduler.RequestPacer;
 import java.util.function.Function;
@@ -27,6 +28,11 @@ public record TracingDataService(DataService delegate, RequestTrace trace) imple
     @Override
     public RequestPacer getPacer() {
         return delegate.getPacer();
+    }
+
+    @Override
+    public SlowReplicas getSlowReplicas() {
+        return delegate.getSlowReplicas();
     }
 
     @Override

@@ -31,8 +31,6 @@ import org.jspecify.annotations.Nullable;
  * any mutation may have been applied, every failure is reported as an unknown outcome. Confined to the shard's loop.
  */
 final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
-    private static final int MAX_IN_FLIGHT_MUTATION_COUNT = 256;
-
     private static final long MUTATION_OVERHEAD_BYTES = 100;
     private static final long LOGGED_MUTATION_OVERHEAD_BYTES = 16;
 
@@ -169,6 +167,11 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
 
     /** Sends what was added, or throws a {@link CqlException} having sent nothing. */
     void start() {
+        for (int index = 0; index < mutations.size(); index++) {
+            if (!attempt.tryUseReplicas(mutations.get(index).key(), consistency)) {
+                return;
+            }
+        }
         if (repeatGuard == null) {
             execute();
         } else if (!attempt.isEnded()) {
@@ -195,6 +198,7 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
         if (mutations.size() > 1) {
             mergeByPartition();
         }
+        attempt.getContext().addWork(mutations.size(), byteCount);
         if (isLoggedBatch && mutations.size() > 1) {
             sendLoggedBatch();
         } else if (attempt.tryBeginWrite()) {
@@ -215,6 +219,7 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
                     attempt.getPlannedMetadata().getEpoch(),
                     attempt.getShard().getSettings().allowChangesWithSilentNodes(),
                     () -> isLogged = true);
+            var _ = acquireWindow();
             // One answer stands for all mutations.
             sentCount = mutations.size();
             answeredCount = sentCount - 1;
@@ -251,9 +256,7 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
         }
         // Callbacks may run inside write(); this loop then continues in their place, in constant stack.
         isSending = true;
-        while (failure == null
-                && sentCount < mutations.size()
-                && sentCount - answeredCount < MAX_IN_FLIGHT_MUTATION_COUNT) {
+        while (failure == null && sentCount < mutations.size() && sentCount - answeredCount < acquireWindow()) {
             Mutation mutation = mutations.get(sentCount++);
             attempt.getContext().recordAccess(mutation.key().token());
             if (hasCounters) {
@@ -266,6 +269,10 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
         if (answeredCount == sentCount) {
             respond();
         }
+    }
+
+    private int acquireWindow() {
+        return attempt.getContext().acquireWindow(mutations.size(), Integer.MAX_VALUE);
     }
 
     private void forwardCounterUpdate(Mutation mutation) {

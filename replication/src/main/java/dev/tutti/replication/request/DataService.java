@@ -14,6 +14,10 @@ public interface DataService {
         return RequestPacer.UNLIMITED;
     }
 
+    default SlowReplicas getSlowReplicas() {
+        return SlowReplicas.EMPTY;
+    }
+
     /** Returns a timestamp for a write whose client gave none: the wall time, made strictly increasing on this loop. */
     long generateTimestamp(RequestTime time);
 

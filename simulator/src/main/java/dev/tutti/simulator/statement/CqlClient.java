@@ -29,6 +29,7 @@ public final class CqlClient {
     private static final int DEFAULT_TIMESTAMP_FLAG = 0x20;
 
     private final Simulation simulation;
+    private final SimulatedProcess process;
     private final EventLoop loop;
     private final CqlConnection connection;
     private final Map<Integer, CompletableFuture<CqlResponse>> responsesByStreamId = new TreeMap<>();
@@ -44,6 +45,7 @@ public final class CqlClient {
             String roleName,
             String driverName) {
         this.simulation = simulation;
+        this.process = process;
         loop = process.getLoop(shard);
         connection = service.openConnection(shard, new Channel());
         process.addExitListener(this::disconnect);
@@ -94,7 +96,10 @@ public final class CqlClient {
     }
 
     private CompletableFuture<CqlResponse> send(int opcode, ByteWriter body) {
-        int streamId = nextStreamId++;
+        int streamId;
+        do {
+            streamId = nextStreamId++ & Short.MAX_VALUE;
+        } while (responsesByStreamId.containsKey(streamId));
         var response = new CompletableFuture<CqlResponse>();
         responsesByStreamId.put(streamId, response);
         byte[] frame = new ByteWriter()
@@ -106,19 +111,22 @@ public final class CqlClient {
                 .writeBytes(body.toByteArray())
                 .toByteArray();
         if (isConnected) {
-            loop.execute(() -> connection.receive(frame, 0, frame.length));
+            loop.execute(() -> {
+                var _ = process.chargeMessage(frame.length);
+                connection.receive(frame, 0, frame.length);
+            });
         } else {
-            complete(streamId, CqlResponse.DISCONNECTED);
+            complete(streamId, CqlResponse.DISCONNECTED, 0);
         }
         return response;
     }
 
-    private void complete(int streamId, CqlResponse value) {
+    private void complete(int streamId, CqlResponse value, long delayNanos) {
         CompletableFuture<CqlResponse> response = responsesByStreamId.remove(streamId);
         if (response == null || value.error() == ErrorCode.SERVER_ERROR) {
             throw new AssertionError("a statement was answered twice, or with an internal error: " + value);
         }
-        simulation.schedule(0, () -> response.complete(value));
+        simulation.schedule(delayNanos, () -> response.complete(value));
     }
 
     /** Breaks the connection. The node notices that after detectionDelayNanos, and later responses are lost. */
@@ -129,7 +137,7 @@ public final class CqlClient {
 
     private void disconnect() {
         isConnected = false;
-        List.copyOf(responsesByStreamId.keySet()).forEach(streamId -> complete(streamId, CqlResponse.DISCONNECTED));
+        List.copyOf(responsesByStreamId.keySet()).forEach(streamId -> complete(streamId, CqlResponse.DISCONNECTED, 0));
     }
 
     private final class Channel implements ClientChannel {
@@ -146,7 +154,7 @@ public final class CqlClient {
             output.clear();
             int streamId = new ByteReader(frame, Frame.STREAM_OFFSET, Short.BYTES).readUnsignedShort();
             if (isConnected) {
-                complete(streamId, CqlResponse.decode(frame));
+                complete(streamId, CqlResponse.decode(frame), process.chargeMessage(frame.length));
             }
         }
 

@@ -15,6 +15,7 @@ import dev.tutti.replication.request.PartitionPage;
 import dev.tutti.replication.request.RangeScanCommand;
 import dev.tutti.replication.request.ReplicaBinding;
 import dev.tutti.replication.request.RequestCallback;
+import dev.tutti.replication.request.SlowReplicas;
 import dev.tutti.replication.request.WriteAcknowledgement;
 import dev.tutti.replication.scheduler.RequestPacer;
 import java.util.concurrent.Executor;
@@ -69,6 +70,11 @@ public record SmallReadService(DataService delegate, Executor readExecutor) impl
     @Override
     public RequestPacer getPacer() {
         return delegate.getPacer();
+    }
+
+    @Override
+    public SlowReplicas getSlowReplicas() {
+        return delegate.getSlowReplicas();
     }
 
     @Override

@@ -8,7 +8,9 @@ import dev.tutti.core.data.Atoms;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RowSlice;
+import dev.tutti.core.data.Tokens;
 import dev.tutti.core.runtime.MessageType;
+import dev.tutti.cql.types.Values;
 import dev.tutti.replication.DataNode;
 import dev.tutti.replication.request.ClockDependency;
 import dev.tutti.replication.request.ConsistencyLevel;
@@ -353,6 +355,14 @@ public final class Scenario {
 
     private static List<Integer> getValues(List<Atom> atoms) {
         return atoms.stream().map(Atom::value).toList();
+    }
+
+    /** Returns whether node holds the partition with an int key in the tables of the cluster's keyspace. */
+    public boolean isReplica(SimulatedNode node, int key) {
+        int range = Tokens.getRange(
+                PartitionKey.of(0, Values.ofInt(key)).token(),
+                cluster.getLatestMetadata().getRangeCount());
+        return cluster.getKeyspace().replicaSets().get(range).isCurrent(node.getNodeId());
     }
 
     public CqlClient connectClient(int nodeIndex) {

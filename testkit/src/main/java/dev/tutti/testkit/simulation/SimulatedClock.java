@@ -17,6 +17,9 @@ public final class SimulatedClock implements Clock {
     private long earlierDriftNanos;
     private long earlierSlewNanos;
 
+    /** The true time until which the machine's processor is busy. A task that has worked sees that time already. */
+    private long busyEndNanos;
+
     SimulatedClock(Simulation simulation) {
         this.simulation = simulation;
         monotonicOriginNanos = simulation.createRandom().nextLong();
@@ -29,7 +32,7 @@ public final class SimulatedClock implements Clock {
 
     @Override
     public long getWallMicros() {
-        long wallMicros = getTrueWallMicros(simulation) + getOffsetMicros();
+        long wallMicros = START_WALL_MICROS + getNowNanos() / 1_000 + getOffsetMicros();
         if (readingCountUntilCorrection > 0 && --readingCountUntilCorrection == 0) {
             setOffsetMicros(0);
         }
@@ -43,7 +46,19 @@ public final class SimulatedClock implements Clock {
 
     @Override
     public long getMonotonicNanos() {
-        return monotonicOriginNanos + simulation.getNowNanos() + getDriftNanos();
+        return monotonicOriginNanos + getNowNanos() + getDriftNanos();
+    }
+
+    private long getNowNanos() {
+        return Math.max(simulation.getNowNanos(), busyEndNanos);
+    }
+
+    void addBusyTime(long nanos) {
+        busyEndNanos = getNowNanos() + nanos;
+    }
+
+    long getRemainingBusyNanos() {
+        return getNowNanos() - simulation.getNowNanos();
     }
 
     @Override

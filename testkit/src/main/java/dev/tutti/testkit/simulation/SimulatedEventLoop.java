@@ -32,7 +32,7 @@ final class SimulatedEventLoop implements EventLoop {
         private Cancellable scheduleEvent(long delayNanos, Runnable task) {
             return simulation.schedule(
                     Math.max(clock.toTrueDelayNanos(delayNanos), MIN_TASK_DELAY_NANOS),
-                    () -> process.runTask(() -> {
+                    () -> process.runTask(shard, () -> {
                         long remainingNanos = deadlineNanos - clock.getMonotonicNanos();
                         if (!isCancelled && remainingNanos > 0) {
                             event = scheduleEvent(remainingNanos, task);
@@ -51,6 +51,7 @@ final class SimulatedEventLoop implements EventLoop {
 
     private final Simulation simulation;
     private final SimulatedProcess process;
+    private final int shard;
     private final SimulatedClock clock;
     private final MemoryAccount memory;
     private final RandomGenerator timingRandom;
@@ -58,10 +59,11 @@ final class SimulatedEventLoop implements EventLoop {
     private long lastTaskNanos;
     private long lastLogCompletionNanos;
 
-    SimulatedEventLoop(Simulation simulation, SimulatedProcess process, SimulatedClock clock) {
+    SimulatedEventLoop(Simulation simulation, SimulatedProcess process, int shard, SimulatedClock clock) {
         memory = process.getMemoryBudget().openAccount(this);
         this.simulation = simulation;
         this.process = process;
+        this.shard = shard;
         this.clock = clock;
         timingRandom = simulation.createRandom();
         taskRandom = simulation.createRandom();
@@ -143,6 +145,6 @@ final class SimulatedEventLoop implements EventLoop {
     }
 
     private void runAt(long timeNanos, Runnable task) {
-        simulation.schedule(timeNanos - simulation.getNowNanos(), () -> process.runTask(task));
+        simulation.schedule(timeNanos - simulation.getNowNanos(), () -> process.runTask(shard, task));
     }
 }

@@ -28,6 +28,8 @@ public final class SimulatedProcess {
     private Consumer<Throwable> failureHandler;
     private boolean isRunning = true;
     private boolean isPaused;
+    private boolean isWakeupScheduled;
+    private WorkCosts workCosts = WorkCosts.NONE;
     private long maxDiskLatencyNanos = 1_000_000;
     private long diskStallEndNanos = Long.MIN_VALUE;
 
@@ -42,7 +44,7 @@ public final class SimulatedProcess {
 
     /** Returns the loop of a shard index or of {@link Endpoint#CONTROL_SHARD}, creating it on first use. */
     public EventLoop getLoop(int shard) {
-        return loops.computeIfAbsent(shard, _ -> new SimulatedEventLoop(simulation, this, machine.getClock()));
+        return loops.computeIfAbsent(shard, _ -> new SimulatedEventLoop(simulation, this, shard, machine.getClock()));
     }
 
     /** Returns the loop of the write-ahead log, which has no transport. */
@@ -116,20 +118,64 @@ public final class SimulatedProcess {
 
     public void resume() {
         isPaused = false;
-        while (!isPaused && !deferredTasks.isEmpty()) {
-            runTask(deferredTasks.remove());
+        runDeferredTasks();
+    }
+
+    /** Makes messages take time on the process's one processor, during which its other tasks wait. */
+    public void setWorkCosts(WorkCosts newWorkCosts) {
+        workCosts = newWorkCosts;
+    }
+
+    /** Charges the running task for a message of byteCount, and returns the true time until it has done that work. */
+    public long chargeMessage(int byteCount) {
+        machine.getClock().addBusyTime(workCosts.messageNanos() + byteCount * workCosts.byteNanos());
+        return machine.getClock().getRemainingBusyNanos();
+    }
+
+    private boolean isBusy() {
+        return machine.getClock().getRemainingBusyNanos() > 0;
+    }
+
+    private void runDeferredTasks() {
+        while (!isPaused && !isBusy() && !deferredTasks.isEmpty()) {
+            runNow(deferredTasks.remove());
+        }
+        scheduleWakeup();
+    }
+
+    private void scheduleWakeup() {
+        if (!isPaused && !isWakeupScheduled && !deferredTasks.isEmpty()) {
+            isWakeupScheduled = true;
+            simulation.schedule(machine.getClock().getRemainingBusyNanos(), () -> {
+                isWakeupScheduled = false;
+                runDeferredTasks();
+            });
         }
     }
 
-    /** Runs task now as a part of this process, defers it during a pause, or drops it after the end. */
+    /** Runs task now as a part of this process, defers it during a pause or earlier work, or drops it after the end. */
     public void runTask(Runnable task) {
         if (!isRunning) {
             return;
         }
-        if (isPaused) {
+        if (isPaused || isBusy() || isWakeupScheduled) {
             deferredTasks.add(task);
-            return;
+            scheduleWakeup();
+        } else {
+            runNow(task);
         }
+    }
+
+    /** The same for a task of a loop. The control loop has a thread of its own, and waits for no other's work. */
+    void runTask(int shard, Runnable task) {
+        if (shard == Endpoint.CONTROL_SHARD && isRunning && !isPaused) {
+            runNow(task);
+        } else {
+            runTask(task);
+        }
+    }
+
+    private void runNow(Runnable task) {
         String previousAddress = simulation.switchTo(machine.getAddress());
         try {
             task.run();

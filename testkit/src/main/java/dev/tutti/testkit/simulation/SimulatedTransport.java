@@ -64,8 +64,18 @@ final class SimulatedTransport implements Transport {
         if (isClosed() || !tryConnect(target)) {
             return false;
         }
-        network.send(new Message(endpoint, target, type, payload.toByteArray()));
+        var message = new Message(endpoint, target, type, payload.toByteArray());
+        long workNanos = chargeMessage(payload.length());
+        if (workNanos == 0) {
+            network.send(message);
+        } else {
+            simulation.schedule(workNanos, () -> network.send(message));
+        }
         return true;
+    }
+
+    private long chargeMessage(int byteCount) {
+        return endpoint.shard() == Endpoint.CONTROL_SHARD ? 0 : process.chargeMessage(byteCount);
     }
 
     private boolean tryConnect(Endpoint target) {
@@ -102,7 +112,8 @@ final class SimulatedTransport implements Transport {
         if (sender != null) {
             connectedSenders.add(sender);
         }
-        process.runTask(() -> {
+        process.runTask(endpoint.shard(), () -> {
+            var _ = chargeMessage(message.payload().length);
             MessageHandler handler = handlers.get(message.type());
             if (handler != null) {
                 handler.handleMessage(message.sender(), new ByteReader(message.payload()));

@@ -6,7 +6,11 @@ import dev.tutti.replication.request.RequestFailure;
 import dev.tutti.replication.request.RequestTrace;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,11 +22,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AdmissionQueue<T> {
     private static final double MAX_EXPECTED_TIMEOUT_SHARE = 0.5;
+    private static final long STALL_CHECK_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final EventLoop loop;
     private final long maxStartedWeight;
     private final long timeoutNanos;
     private final Queue<Entry> waitingEntries = new ArrayDeque<>();
+
+    /** The running requests whose weight counts. */
+    private final Set<Entry> countedEntries = new LinkedHashSet<>();
+
+    private boolean isStallCheckScheduled;
     private long waitingWeight;
     private long startedWeight;
 
@@ -43,11 +53,23 @@ public final class AdmissionQueue<T> {
 
     /** @param starter starts the request, which must report its outcome to the callback that starter receives */
     public void add(int weight, RequestCallback<T> callback, Consumer<RequestCallback<T>> starter) {
+        add(weight, () -> false, callback, starter);
+    }
+
+    /**
+     * The same for a request whose weight stops counting once it needs a slow replica, so that it delays none for other
+     * replicas. The caller bounds such requests.
+     */
+    public void add(
+            int weight,
+            BooleanSupplier needsSlowReplica,
+            RequestCallback<T> callback,
+            Consumer<RequestCallback<T>> starter) {
         if (waitingWeight * waitNanosPerWeight > MAX_EXPECTED_TIMEOUT_SHARE * timeoutNanos) {
             callback.onFailure(new RequestFailure.Overloaded("the request would wait too long for earlier ones"));
             return;
         }
-        waitingEntries.add(new Entry(weight, callback, starter));
+        waitingEntries.add(new Entry(weight, needsSlowReplica, callback, starter));
         waitingWeight += weight;
         startRequests();
     }
@@ -62,21 +84,43 @@ public final class AdmissionQueue<T> {
                 entry.callback.onFailure(
                         new RequestFailure.Overloaded("the request waited for earlier ones until its timeout"));
             } else {
-                startedWeight += entry.weight;
+                if (!entry.needsSlowReplica.getAsBoolean()) {
+                    countedEntries.add(entry);
+                    startedWeight += entry.weight;
+                }
                 entry.starter.accept(entry);
             }
         }
+        if (!waitingEntries.isEmpty() && !isStallCheckScheduled) {
+            isStallCheckScheduled = true;
+            loop.schedule(STALL_CHECK_PERIOD_NANOS, this::releaseStalledRequests);
+        }
+    }
+
+    private void releaseStalledRequests() {
+        isStallCheckScheduled = false;
+        countedEntries.stream()
+                .filter(entry -> entry.needsSlowReplica.getAsBoolean())
+                .toList()
+                .forEach(Entry::release);
+        startRequests();
     }
 
     private final class Entry implements RequestCallback<T> {
         private final long arrivalNanos = loop.getClock().getMonotonicNanos();
         private final long precedingWeight = waitingWeight;
         private final int weight;
+        private final BooleanSupplier needsSlowReplica;
         private final RequestCallback<T> callback;
         private final Consumer<RequestCallback<T>> starter;
 
-        Entry(int weight, RequestCallback<T> callback, Consumer<RequestCallback<T>> starter) {
+        Entry(
+                int weight,
+                BooleanSupplier needsSlowReplica,
+                RequestCallback<T> callback,
+                Consumer<RequestCallback<T>> starter) {
             this.weight = weight;
+            this.needsSlowReplica = needsSlowReplica;
             this.callback = callback;
             this.starter = starter;
         }
@@ -104,7 +148,7 @@ public final class AdmissionQueue<T> {
         }
 
         private void release() {
-            startedWeight -= weight;
+            startedWeight -= countedEntries.remove(this) ? weight : 0;
             if (!waitingEntries.isEmpty()) {
                 loop.execute(AdmissionQueue.this::startRequests);
             }

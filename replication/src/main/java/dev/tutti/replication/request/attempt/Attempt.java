@@ -52,6 +52,13 @@ public abstract class Attempt extends QuorumTracker implements ReplicaResponder 
     /** Called while the attempt is slow: first at the hedge delay, then once more as overdue. */
     protected void hedge(boolean isOverdue) {}
 
+    /** Replicas may delay a background request on purpose. */
+    final void handleLate() {
+        if (!request.isBackground) {
+            context.slowReplicas.recordSlowReplicas(route, getAwaitedMask());
+        }
+    }
+
     final void handleOverdue() {
         context.peerHealth.suspectReplicas(route, getAwaitedMask());
         hedge(true);
@@ -180,6 +187,9 @@ public abstract class Attempt extends QuorumTracker implements ReplicaResponder 
         if (status != ReplicaStatus.UNREACHABLE || refusal == ReplicaStatus.UNREACHABLE) {
             refusingSlot = slot;
             refusal = status;
+        }
+        if (status == ReplicaStatus.OVERLOADED) {
+            context.slowReplicas.recordSlowReplicas(route, 1 << slot);
         }
         return recordFailure(slot);
     }

@@ -20,13 +20,14 @@ public final class AttemptTable {
     private final List<Deadline> deadlines;
     private final DisconnectSweep<Attempt> disconnects;
 
-    AttemptTable(EventLoop loop, long timeoutNanos, LongSupplier hedgeDelayNanos) {
+    AttemptTable(EventLoop loop, long timeoutNanos, LongSupplier hedgeDelayNanos, long lateAgeNanos) {
         this.loop = loop;
         // Ids start at a random value, so that a response to an earlier start of this node matches no attempt.
         attempts = new SequenceTable<>(loop.getRandom().nextLong(Long.MAX_VALUE / 2));
         disconnects = new DisconnectSweep<>(loop, attempts, Attempt::failRequestsTo);
         deadlines = List.of(
                 new Deadline(hedgeDelayNanos, attempt -> attempt.hedge(false)),
+                new Deadline(() -> lateAgeNanos, Attempt::handleLate),
                 new Deadline(() -> timeoutNanos / 8, Attempt::handleOverdue),
                 new Deadline(() -> timeoutNanos, Attempt::expire));
     }

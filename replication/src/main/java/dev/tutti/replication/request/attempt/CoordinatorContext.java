@@ -17,6 +17,7 @@ import dev.tutti.replication.request.routing.NodeSuspicions;
 import dev.tutti.replication.request.routing.PeerHealth;
 import dev.tutti.replication.request.routing.Route;
 import dev.tutti.replication.request.routing.RouteTable;
+import dev.tutti.replication.request.routing.SlowReplicaTracker;
 
 /**
  * Holds what one shard's reads and writes share, and hands the replicas' responses to their {@link Attempt}s. Confined to
@@ -30,6 +31,7 @@ public final class CoordinatorContext {
     public final RouteTable routes;
     public final AttemptTable attempts;
     public final PeerHealth peerHealth;
+    public final SlowReplicaTracker slowReplicas;
     public final PauseGuard pauseGuard;
 
     public final HedgePolicy hedgePolicy;
@@ -55,10 +57,12 @@ public final class CoordinatorContext {
         peerHealth = new PeerHealth(shard, suspicions, timeoutNanos);
         routes = new RouteTable(shard, peerHealth, shardCount);
 
+        slowReplicas = new SlowReplicaTracker(shard, suspicions, routes, peerHealth, timeoutNanos);
         demotions = new DemotionRequester(shard, this::isCurrent);
         pauseGuard = new PauseGuard(shard, timeoutNanos, maxClockOffsetMicros);
         hedgePolicy = new HedgePolicy(settings.minHedgeDelay().toNanos());
-        attempts = new AttemptTable(shard.loop(), timeoutNanos, hedgePolicy::getDelayNanos);
+        attempts = new AttemptTable(
+                shard.loop(), timeoutNanos, hedgePolicy::getDelayNanos, slowReplicas.getLateAgeNanos());
         shard.transport().setHandler(MessageType.WRITE_RESPONSE, (_, payload) -> handleResponse(payload));
         shard.transport().setHandler(MessageType.READ_RESPONSE, this::handleReadResponse);
         shard.transport().addDisconnectListener(this::handleDisconnect);

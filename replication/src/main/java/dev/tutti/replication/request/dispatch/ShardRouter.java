@@ -24,6 +24,7 @@ import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
 import dev.tutti.replication.request.RequestSettings;
 import dev.tutti.replication.request.RequestTrace;
+import dev.tutti.replication.request.SlowReplicas;
 import dev.tutti.replication.request.WriteAcknowledgement;
 import dev.tutti.replication.request.attempt.AdmissionQueue;
 import dev.tutti.replication.request.attempt.CoordinatorContext;
@@ -82,6 +83,11 @@ public final class ShardRouter implements DataService, BatchWriter {
     @Override
     public RequestPacer getPacer() {
         return home.shard.scheduler();
+    }
+
+    @Override
+    public SlowReplicas getSlowReplicas() {
+        return home.slowReplicas;
     }
 
     @Override

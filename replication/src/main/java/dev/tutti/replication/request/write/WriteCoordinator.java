@@ -9,6 +9,7 @@ import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
 import dev.tutti.replication.request.RequestSettings;
+import dev.tutti.replication.request.SlowReplicas;
 import dev.tutti.replication.request.WriteAcknowledgement;
 import dev.tutti.replication.request.attempt.AdmissionQueue;
 import dev.tutti.replication.request.attempt.CoordinatorContext;
@@ -58,6 +59,7 @@ public final class WriteCoordinator {
         } else {
             queueLargeWrite(
                     mutation,
+                    consistency,
                     callback,
                     queuedCallback -> new WriteRequest(
                                     this, mutation, clockDependency, wallOriginMicros, consistency, queuedCallback)
@@ -80,12 +82,13 @@ public final class WriteCoordinator {
         if (mode.isDryRun() || mutation.rows().length < MIN_QUEUED_WRITE_BYTES) {
             starter.accept(callback);
         } else {
-            queueLargeWrite(mutation, callback, starter);
+            queueLargeWrite(mutation, consistency, callback, starter);
         }
     }
 
     private void queueLargeWrite(
             Mutation mutation,
+            ConsistencyLevel consistency,
             RequestCallback<WriteAcknowledgement> callback,
             Consumer<RequestCallback<WriteAcknowledgement>> starter) {
         long heldBytes = inFlightBytes + largeWrites.getWaitingWeight();
@@ -93,7 +96,11 @@ public final class WriteCoordinator {
             callback.onFailure(new RequestFailure.Overloaded("the coordinator has " + heldBytes
                     + " bytes of writes in flight, and its limit is " + settings.maxInFlightBytes()));
         } else {
-            largeWrites.add(mutation.rows().length, callback, starter);
+            largeWrites.add(
+                    mutation.rows().length,
+                    () -> context.slowReplicas.findRequiredSet(mutation.key(), consistency) != SlowReplicas.NONE,
+                    callback,
+                    starter);
         }
     }
 

@@ -1,0 +1,71 @@
+package dev.tutti.cql.execution;
+
+/**
+ * The processor time that one connection's next statement is expected to take, on this node and its replicas. It is the
+ * mean of the recent ones, with half of the weight on the last. Confined to the shard's loop.
+ */
+final class CostEstimate {
+    /** Class 0 has the connections on which no read or write has ended, such as drivers' control connections. */
+    static final int CLASS_COUNT = 5;
+
+    /** The class of the cheapest reads and writes. */
+    static final int CHEAP_CLASS_INDEX = 1;
+
+    /** The cost of reading or writing one partition at its replicas. */
+    static final long REQUEST_NANOS = 10_000;
+
+    /** The cost of a byte of a request, of a replica's result, or of an evaluated expression. */
+    static final long BYTE_NANOS = 4;
+
+    /** The cost of a row that a replica reads and the coordinator examines. */
+    static final long ROW_NANOS = 500;
+
+    /** A statement holds a further slot for each 131 µs of its expected cost. The cheapest class ends there. */
+    private static final int SLOT_NANOS_BITS = 17;
+
+    /** Each class's statements cost 8 times as much as those of the class before. */
+    private static final int BITS_PER_CLASS = 3;
+
+    /** A measured time may include a pause of the thread, so it counts for at most this many times the estimate. */
+    private static final int MAX_LOOP_TIME_FACTOR = 4;
+
+    private long loopNanos;
+    private long workNanos = REQUEST_NANOS;
+    private boolean hasFinishedDataStatement;
+
+    long getNanos() {
+        return loopNanos + workNanos;
+    }
+
+    int getClassIndex() {
+        if (!hasFinishedDataStatement) {
+            return 0;
+        }
+        int bitCount = Long.SIZE - Long.numberOfLeadingZeros(getNanos() >> SLOT_NANOS_BITS);
+        return Math.min(CHEAP_CLASS_INDEX + (bitCount + BITS_PER_CLASS - 1) / BITS_PER_CLASS, CLASS_COUNT - 1);
+    }
+
+    int getSlotCount() {
+        return computeSlotCount(getNanos());
+    }
+
+    static int computeSlotCount(long nanos) {
+        return (int) Math.min(1 + (nanos >> SLOT_NANOS_BITS), SlotHolder.MAX_SLOT_COUNT);
+    }
+
+    /** Records the measured time of a step that a statement has run on the loop. */
+    void recordLoopTime(long nanos) {
+        loopNanos = (loopNanos + Math.min(nanos, MAX_LOOP_TIME_FACTOR * getNanos())) >> 1;
+    }
+
+    /** Records that a running statement will make requestCount requests, which the pipelined ones probably do too. */
+    void recordWidth(int requestCount) {
+        workNanos = Math.max(workNanos, requestCount * REQUEST_NANOS / 2);
+    }
+
+    /** Records the cost of a finished statement's requests and bytes. */
+    void recordWork(long nanos, boolean isDataStatement) {
+        workNanos = (workNanos + nanos) >> 1;
+        hasFinishedDataStatement |= isDataStatement;
+    }
+}
