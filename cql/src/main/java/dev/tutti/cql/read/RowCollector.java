@@ -4,10 +4,12 @@ import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.cql.execution.RowView;
 import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.protocol.CqlException;
+import dev.tutti.cql.schema.PageCache;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,10 @@ abstract sealed class RowCollector {
     private long markedRowCount;
 
     long rowCount;
+
+    /** Receives the response's rows, which it must not retain. */
+    @Nullable
+    Consumer<PageCache.Page> pageListener;
 
     RowCollector(StatementAttempt attempt, Selection selection) {
         this.attempt = attempt;
@@ -97,6 +103,9 @@ abstract sealed class RowCollector {
     }
 
     final void respondWith(int rowCount, ByteWriter rows, byte @Nullable [] pagingState) {
+        if (pageListener != null && !attempt.isEnded()) {
+            pageListener.accept(new PageCache.Page(rowCount, rows, pagingState));
+        }
         attempt.completeWithRows(selection.metadata(), rowCount, rows, pagingState);
         attempt.getShard().recycleBuffer(rows);
     }

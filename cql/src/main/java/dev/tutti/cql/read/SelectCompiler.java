@@ -68,7 +68,8 @@ public final class SelectCompiler {
                 compileGrouping(table, select, restrictions),
                 compileLimit(terms, select.limit, "[limit]"),
                 perPartitionLimit,
-                isSystemTable ? attempt -> getSystemStore.apply(table, attempt) : null);
+                isSystemTable ? attempt -> getSystemStore.apply(table, attempt) : null,
+                select.star != null && select.where() == null && select.GROUP() == null);
     }
 
     private static @Nullable Term compileLimit(

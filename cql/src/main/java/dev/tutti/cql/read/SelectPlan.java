@@ -13,10 +13,13 @@ import dev.tutti.cql.execution.TableAccess;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.Wire;
 import dev.tutti.cql.restriction.Restrictions;
+import dev.tutti.cql.schema.PageCache;
 import dev.tutti.cql.schema.PartitionSource;
 import dev.tutti.cql.schema.Table;
 import dev.tutti.cql.term.Term;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -31,6 +34,10 @@ final class SelectPlan implements Plan {
      * @param sortColumnCount the number of clustering columns by which rows of several partitions are sorted, or 0
      */
     record Ordering(boolean isReversed, int sortColumnCount) {}
+
+    /** All that a page of an unrestricted SELECT depends on, apart from the table's content. */
+    private record PageKey(
+            SelectPlan plan, int rowLimit, int partitionRowLimit, int pageSize, ByteBuffer pagingState) {}
 
     static final int NO_GROUPING = -1;
 
@@ -53,6 +60,10 @@ final class SelectPlan implements Plan {
     private final @Nullable Term limit;
     private final @Nullable Term perPartitionLimit;
     private final @Nullable Function<StatementAttempt, CompletableFuture<PartitionSource>> systemStore;
+
+    /** Whether the statement selects all columns and has no WHERE clause, and so calls no function. */
+    private final boolean isUnrestricted;
+
     private final TableAccess access;
     private final String description;
     private final Consumer<StatementAttempt> starter = this::start;
@@ -65,7 +76,9 @@ final class SelectPlan implements Plan {
             int groupColumnCount,
             @Nullable Term limit,
             @Nullable Term perPartitionLimit,
-            @Nullable Function<StatementAttempt, CompletableFuture<PartitionSource>> systemStore) {
+            @Nullable Function<StatementAttempt, CompletableFuture<PartitionSource>> systemStore,
+            boolean isUnrestricted) {
+        this.isUnrestricted = isUnrestricted;
         this.table = table;
         this.selection = selection;
         this.restrictions = restrictions;
@@ -161,6 +174,19 @@ final class SelectPlan implements Plan {
             throw CqlException.invalid(
                     "Cannot page a query with both ORDER BY and IN on the partition key; disable paging");
         }
+        PageCache cache = isUnrestricted ? store.getPageCache() : null;
+        PageKey key = cache == null
+                ? null
+                : new PageKey(
+                        this,
+                        rowLimit,
+                        partitionRowLimit,
+                        pageSize,
+                        ByteBuffer.wrap(Objects.requireNonNullElse(encodedState, Bytes.EMPTY)));
+        if (cache != null && key != null && tryRespond(attempt, cache.getPage(key))) {
+            return;
+        }
+
         RowCollector collector;
         boolean isGrouped = groupColumnCount != NO_GROUPING;
         if (selection.hasAggregateFunction() && !isGrouped) {
@@ -173,6 +199,9 @@ final class SelectPlan implements Plan {
             int remainingCount = state == null ? rowLimit : Math.min(rowLimit, state.remainingRowCount());
             collector = new RowCollector.Page(attempt, selection, remainingCount, pageSize);
         }
+        if (cache != null && key != null) {
+            collector.pageListener = page -> cache.addPage(key, page);
+        }
         var template = new ReadTemplate(
                 table,
                 slices,
@@ -184,11 +213,20 @@ final class SelectPlan implements Plan {
         var page = new PageAssembler(attempt, store, template, collector, state);
         if (restrictions.hasPartitionKey()) {
             List<PartitionKey> keys = restrictions.evaluatePartitionKeys(attempt);
-            reserveKeys(attempt, keys, key -> key.bytes().length);
+            reserveKeys(attempt, keys, partition -> partition.bytes().length);
             page.readPartitions(slices.isEmpty() ? List.of() : keys);
         } else {
             page.scan(restrictions.evaluateTokenSpan(attempt));
         }
+    }
+
+    /** Returns false if page is null. Otherwise the attempt has ended, with page or to wait for memory. */
+    private boolean tryRespond(StatementAttempt attempt, PageCache.@Nullable Page page) {
+        if (page != null
+                && attempt.getResultMemory().tryHoldResponse(page.rows().length())) {
+            attempt.completeWithRows(selection.metadata(), page.rowCount(), page.rows(), page.pagingState());
+        }
+        return page != null;
     }
 
     /** A short statement can select many keys, so a list of them is reserved beside the request. */

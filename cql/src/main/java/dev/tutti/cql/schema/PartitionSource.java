@@ -26,5 +26,10 @@ public interface PartitionSource {
     /** Declares that a result of {@link #read} is consumed. */
     default void releaseResult(ReadResult result) {}
 
+    /** Returns null unless the content is immutable. */
+    default @Nullable PageCache getPageCache() {
+        return null;
+    }
+
     void listPartitions(RangeScanCommand command, RequestCallback<PartitionPage> callback);
 }

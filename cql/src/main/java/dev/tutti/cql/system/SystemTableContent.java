@@ -10,6 +10,7 @@ import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.RowListWriter;
 import dev.tutti.core.data.RowSlice;
 import dev.tutti.cql.schema.Column;
+import dev.tutti.cql.schema.PageCache;
 import dev.tutti.cql.schema.PartitionSource;
 import dev.tutti.cql.schema.Table;
 import dev.tutti.replication.request.PartitionPage;
@@ -33,6 +34,7 @@ final class SystemTableContent implements PartitionSource {
     private final Table table;
     private final List<Column> cellColumns;
     private final NavigableMap<PartitionKey, NavigableMap<byte[], byte[]>> partitions = new TreeMap<>();
+    private final PageCache pageCache = new PageCache();
 
     SystemTableContent(Table table) {
         this.table = table;
@@ -55,6 +57,7 @@ final class SystemTableContent implements PartitionSource {
             }
         }
         writer.endRow();
+        pageCache.addContentBytes(writer.output().length());
         partitions
                 .computeIfAbsent(
                         table.createPartitionKey(selectValues(table.getPartitionKey(), valuesByName)),
@@ -64,6 +67,11 @@ final class SystemTableContent implements PartitionSource {
 
     private static byte[][] selectValues(List<Column> columns, Map<String, byte[]> valuesByName) {
         return columns.stream().map(column -> valuesByName.get(column.name())).toArray(byte[][]::new);
+    }
+
+    @Override
+    public PageCache getPageCache() {
+        return pageCache;
     }
 
     @Override

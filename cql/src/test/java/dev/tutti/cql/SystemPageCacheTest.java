@@ -1,0 +1,33 @@
+package dev.tutti.cql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A cached page of a system table is the page that the same statement with a WHERE clause computes. */
+class SystemPageCacheTest {
+    private static final String CACHED = "SELECT * FROM system_schema.columns";
+    private static final String COMPUTED = CACHED + " WHERE position > -100";
+
+    private final TestClient client = new TestNode().connect();
+
+    @Test
+    void followsPageSizeLimitAndSchema() {
+        for (String change : List.of("CREATE TABLE t (k int PRIMARY KEY)", "ALTER TABLE t ADD v int", "DROP TABLE t")) {
+            client.run(change);
+            for (String limit : List.of("", " LIMIT 30", " LIMIT 31", " PER PARTITION LIMIT 2", "")) {
+                for (int pageSize : List.of(20, 20, 25, 5_000, 5_000)) {
+                    assertThat(selectRows(CACHED + limit, pageSize))
+                            .isEqualTo(selectRows(COMPUTED + limit + " ALLOW FILTERING", pageSize));
+                }
+            }
+        }
+    }
+
+    private List<String> selectRows(String text, int pageSize) {
+        List<List<String>> pages = client.selectPages(text, pageSize);
+        assertThat(pages).allMatch(page -> page.size() <= pageSize);
+        return pages.stream().flatMap(List::stream).toList();
+    }
+}
