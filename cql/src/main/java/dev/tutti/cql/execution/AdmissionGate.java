@@ -51,7 +51,6 @@ public final class AdmissionGate {
     /** Under overload most responses are this one, so it is encoded once. */
     private static final byte[] REFUSAL_BODY = encodeRefusal();
 
-    private final CqlShard shard;
     private final EventLoop loop;
     private final SlotPool pool;
     private final SlowReplicaPools slowReplicaPools;
@@ -66,7 +65,6 @@ public final class AdmissionGate {
     private boolean isExpiryScheduled;
 
     AdmissionGate(CqlShard shard, int shardCount) {
-        this.shard = shard;
         loop = shard.getLoop();
         pool = new SlotPool(
                 shard, new ConcurrencyLimit(shard.getSettings().maxInFlightRequestsPerShard(), getNowNanos()));

@@ -28,7 +28,7 @@ class OverloadTest {
      * @param byteNanos see {@link WorkCosts}; a byte of a description takes longer to produce than one of a row
      * @param statements takes a number that differs between calls
      */
-    private record Load(int connectionCount, int inFlightCount, long byteNanos, IntFunction<String> statements) {}
+    record Load(int connectionCount, int inFlightCount, long byteNanos, IntFunction<String> statements) {}
 
     private final Scenario scenario = new Scenario(1, 4, 3);
     private final FrontEnds frontEnds = new FrontEnds(scenario.cluster);

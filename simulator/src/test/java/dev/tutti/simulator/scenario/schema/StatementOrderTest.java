@@ -1,10 +1,10 @@
 package dev.tutti.simulator.scenario.schema;
 
-import static dev.tutti.replication.request.ConsistencyLevel.ALL;
 import static dev.tutti.replication.request.ConsistencyLevel.QUORUM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.change.RingChange;
+import dev.tutti.core.runtime.MessageType;
 import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.scenario.Scenario;
@@ -287,17 +287,18 @@ class StatementOrderTest {
     void ordersTruncateWithoutTimestampByItsArrivalAtTheGate() {
         startCluster();
         CqlClient client = frontEnds.connect(scenario.getNode(0), 0, FrontEnds.ADMINISTRATOR);
-        SimulatedProcess slowProcess = scenario.getNode(2).getProcess();
+        List<SimulatedProcess> peers =
+                List.of(scenario.getNode(1).getProcess(), scenario.getNode(2).getProcess());
         for (int period = 0; period < 20; period++) {
-            slowProcess.pause();
-            CompletableFuture<CqlResponse> read = client.execute(ALL, SELECT + " WHERE key = 2");
+            peers.forEach(SimulatedProcess::pause);
+            CompletableFuture<CqlResponse> read = client.execute(QUORUM, SELECT + " WHERE key = 2");
             scenario.simulation.runFor(Duration.ofMillis(250));
-            slowProcess.resume();
+            peers.forEach(SimulatedProcess::resume);
             assertThat(scenario.simulation.await(read).message()).isEmpty();
         }
-        slowProcess.pause();
+        scenario.simulation.getNetwork().setDropFilter(message -> message.type() == MessageType.READ_REQUEST);
         for (int index = 0; index < 900; index++) {
-            var _ = client.execute(ALL, SELECT + " WHERE key = 2");
+            var _ = client.execute(QUORUM, SELECT + " WHERE key = 2");
         }
         CompletableFuture<CqlResponse> truncate = client.execute(QUORUM, TRUNCATE);
         scenario.simulation.runFor(Duration.ofMillis(2_100));
@@ -306,7 +307,8 @@ class StatementOrderTest {
                         .await(submit(1, INSERT, scenario.getTimestamp()))
                         .message())
                 .isEmpty();
-        slowProcess.resume();
+        assertThat(truncate).isNotDone();
+        scenario.simulation.getNetwork().setDropFilter(_ -> false);
 
         assertThat(scenario.simulation.await(truncate).error()).isEqualTo(ErrorCode.INVALID);
         assertThat(execute(SELECT, scenario.getTimestamp()).values()).isNotEmpty();
