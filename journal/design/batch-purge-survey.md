@@ -57,6 +57,7 @@ So each coordinator promises timestamps per table, and keeps its promise after a
 
 A first idea was that the replicas' floors suffice against a replayer that wakes after the batch is finished. They do not: one replica may have purged while another, with a lower floor, admits the write,
 and a pull above an HLC time need not bring the older tombstone with it. So a replay has a lease on its HLC times, and a release waits for the watermark to pass it.
+This rule, and the second drained round, rest on reasoning. The scenarios with a paused replayer and with delayed writes pass, but none is known to fail without the lease: a paused node also stalls the survey.
 
 ## Snapshots
 

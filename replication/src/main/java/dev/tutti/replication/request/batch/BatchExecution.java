@@ -2,6 +2,7 @@ package dev.tutti.replication.request.batch;
 
 import dev.tutti.cluster.metadata.BatchRetention;
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.InternalTable;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.time.RequestTime;
 import dev.tutti.core.data.Atoms;
@@ -93,6 +94,23 @@ abstract sealed class BatchExecution permits CoordinatedBatch, BatchReplay {
 
     /** In a cluster of protocol version 5, keeps its nodes from abandoning the entry after half a grace period. */
     final void markStarted(Runnable successHandler) {
+        long startNanos = coordinator.context.shard.getMonotonicNanos();
+        long maxDurationNanos = TimeUnit.SECONDS.toNanos(
+                        InternalTable.getGraceSeconds(coordinator.getMetadata().getIdentity()))
+                / 4;
+        writeMark(() -> {
+            if (coordinator.context.shard.getMonotonicNanos() - startNanos > maxDurationNanos
+                    && !coordinator.hasUnlimitedReplays()) {
+                // An abandonment that has missed a slow mark may outrank it, but not a mark that follows its
+                // acknowledgement.
+                writeMark(successHandler);
+            } else {
+                successHandler.run();
+            }
+        });
+    }
+
+    private void writeMark(Runnable successHandler) {
         writeEntry(
                 encodeRows(BatchState.STARTED, advanceTimestamp(), Atoms.NO_EXPIRY),
                 readTime(),

@@ -10,6 +10,7 @@ import dev.tutti.simulator.batch.BatchWorkload;
 import dev.tutti.testkit.simulation.SimulatedNetwork.Message;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -83,6 +84,32 @@ class BatchPurgeTest {
 
         assertThat(delayedMessages).anyMatch(isMutation);
         delayedMessages.forEach(batches.simulation.getNetwork()::deliver);
+        batches.scenario.converge();
+
+        requireOnlyTheDeletedRowMissing();
+    }
+
+    /** The replayer is paused once it has read the entry, and the other replicas finish the batch meanwhile. */
+    @Test
+    void undoesNoDeleteAfterAReplayerWasPaused() {
+        batches.drop(BatchScenario::isLogWrite);
+        var _ = batches.start(QUORUM, BATCH);
+        batches.execute(DELETE);
+        var isReplaying = new AtomicBoolean();
+        batches.drop(message -> {
+            isReplaying.compareAndSet(
+                    false,
+                    BatchScenario.isLogWrite(message)
+                            && message.sender().address().equals(batches.coordinator.getAddress()));
+            return false;
+        });
+        batches.simulation.runUntil(isReplaying::get);
+        batches.coordinator.getProcess().pause();
+        batches.simulation.runFor(OUTAGE);
+        batches.scenario.compact(batches.reader);
+        assertThat(batches.readValues(SECOND_TABLE)).containsExactly(1);
+
+        batches.coordinator.getProcess().resume();
         batches.scenario.converge();
 
         requireOnlyTheDeletedRowMissing();

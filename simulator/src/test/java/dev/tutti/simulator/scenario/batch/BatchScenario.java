@@ -77,6 +77,11 @@ final class BatchScenario {
                 .collect(Collectors.joining(" ", "BEGIN BATCH ", " APPLY BATCH"));
     }
 
+    String backdateBatch(String batch, double ageSeconds) {
+        return batch.replace(
+                "BEGIN BATCH", "BEGIN BATCH USING TIMESTAMP " + (scenario.getTimestamp() - (long) (ageSeconds * 1e6)));
+    }
+
     /** Matches the writes to a table of the user. */
     Predicate<Message> isWriteTo(String table) {
         int tableId = getTableId(table);

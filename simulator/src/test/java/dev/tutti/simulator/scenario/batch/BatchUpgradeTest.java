@@ -7,10 +7,12 @@ import static dev.tutti.simulator.scenario.batch.BatchScenario.formatBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.ClusterSettings;
+import dev.tutti.cluster.metadata.GracePolicy;
 import dev.tutti.simulator.Layouts;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.scenario.Scenario;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,6 +30,24 @@ class BatchUpgradeTest {
         batches.interruptBatch(QUORUM, BATCH, FIRST_TABLE);
 
         batches.requireFinishedBatch();
+    }
+
+    @Test
+    void finishesABatchThatBeganJustWithinHalfTheGracePeriodBeforeTheUpgrade() {
+        batches.simulation.runFor(Duration.ofSeconds(GRACE_SECONDS));
+        batches.interruptBatch(QUORUM, batches.backdateBatch(BATCH, GRACE_SECONDS / 2.0 - 0.2), FIRST_TABLE);
+
+        batches.requireFinishedBatch();
+    }
+
+    @Test
+    void pausesALoweredGracePeriodBeforeTheUpgrade() {
+        batches.execute("ALTER TABLE " + SECOND_TABLE + " WITH gc_grace_seconds = " + GRACE_SECONDS);
+
+        GracePolicy policy = batches.cluster.getTable("second").gracePolicy();
+
+        assertThat(policy.pauseEndMicros() - batches.scenario.getTimestamp())
+                .isGreaterThan(TimeUnit.SECONDS.toMicros(GRACE_SECONDS - 2));
     }
 
     @Test

@@ -249,7 +249,8 @@ class LoggedBatchTest {
         var batches = new BatchScenario(SHORT_GRACE_SECONDS, false);
         batches.simulation.runFor(Duration.ofSeconds(SHORT_GRACE_SECONDS));
 
-        CqlResponse response = batches.start(QUORUM, backdateBatch(batches, 21)).resultNow();
+        CqlResponse response =
+                batches.start(QUORUM, batches.backdateBatch(BATCH, 21)).resultNow();
 
         assertThat(response.error()).isEqualTo(ErrorCode.INVALID);
         assertThat(response.message()).contains("half the grace period of table first");
@@ -260,7 +261,7 @@ class LoggedBatchTest {
     void finishesABatchThatBeganJustWithinHalfTheGracePeriod() {
         var batches = new BatchScenario(SHORT_GRACE_SECONDS, false);
         batches.simulation.runFor(Duration.ofSeconds(SHORT_GRACE_SECONDS));
-        batches.interruptBatch(QUORUM, backdateBatch(batches, 19.8), SECOND_TABLE);
+        batches.interruptBatch(QUORUM, batches.backdateBatch(BATCH, 19.8), SECOND_TABLE);
 
         batches.waitForReplays();
 
@@ -271,7 +272,7 @@ class LoggedBatchTest {
     void finishesABackdatedBatchAfterAnOutageOfUnderHalfTheGracePeriod() {
         var batches = new BatchScenario(SHORT_GRACE_SECONDS, false);
         batches.simulation.runFor(Duration.ofSeconds(SHORT_GRACE_SECONDS));
-        batches.interruptBatch(QUORUM, backdateBatch(batches, 8), SECOND_TABLE);
+        batches.interruptBatch(QUORUM, batches.backdateBatch(BATCH, 8), SECOND_TABLE);
         batches.scenario.isolateNode(batches.reader);
         batches.simulation.runFor(Duration.ofSeconds(16));
         batches.simulation.getNetwork().heal();
@@ -291,7 +292,7 @@ class LoggedBatchTest {
         var logWriteCount = new AtomicInteger();
         batches.drop(batches.isWriteTo(FIRST_TABLE)
                 .or(message -> BatchScenario.isLogWrite(message) && logWriteCount.incrementAndGet() > peerCount));
-        var _ = batches.start(QUORUM, backdateBatch(batches, 19));
+        var _ = batches.start(QUORUM, batches.backdateBatch(BATCH, 19));
         batches.scenario.isolateNode(batches.coordinator);
         batches.drop(_ -> false);
         batches.simulation.runFor(Duration.ofSeconds(25));
@@ -308,7 +309,7 @@ class LoggedBatchTest {
         var batches = new BatchScenario();
         batches.execute("ALTER TABLE " + SECOND_TABLE + " WITH import_mode = " + isImport);
         batches.simulation.runFor(Duration.ofSeconds(SHORT_GRACE_SECONDS));
-        String batch = backdateBatch(batches, 2 * SHORT_GRACE_SECONDS);
+        String batch = batches.backdateBatch(BATCH, 2 * SHORT_GRACE_SECONDS);
         batches.interruptBatch(QUORUM, batch, SECOND_TABLE);
         batches.drop(batches.isWriteTo(SECOND_TABLE).or(BatchScenario::isRepair));
         batches.execute("ALTER TABLE " + SECOND_TABLE + " WITH import_mode = false AND gc_grace_seconds = "
@@ -345,7 +346,7 @@ class LoggedBatchTest {
         batches.simulation.runFor(Duration.ofSeconds(SHORT_GRACE_SECONDS));
         lowerGracePeriod(batches);
 
-        CqlResponse response = batches.start(QUORUM, backdateBatch(batches, 2 * SHORT_GRACE_SECONDS))
+        CqlResponse response = batches.start(QUORUM, batches.backdateBatch(BATCH, 2 * SHORT_GRACE_SECONDS))
                 .resultNow();
 
         assertThat(response.message()).contains("half the grace period of table second");
@@ -354,12 +355,6 @@ class LoggedBatchTest {
 
     private static void lowerGracePeriod(BatchScenario batches) {
         batches.execute("ALTER TABLE " + SECOND_TABLE + " WITH gc_grace_seconds = " + SHORT_GRACE_SECONDS);
-    }
-
-    private static String backdateBatch(BatchScenario batches, double ageSeconds) {
-        return BATCH.replace(
-                "BEGIN BATCH",
-                "BEGIN BATCH USING TIMESTAMP " + (batches.scenario.getTimestamp() - (long) (ageSeconds * 1e6)));
     }
 
     @Test

@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -175,9 +176,17 @@ class SnapshotConsistencyTest {
         scenario.executeStatement(client, "INSERT INTO music.queue (k) VALUES (1)");
         scenario.converge();
         var driver = new SnapshotDriver(scenario, saver);
-        saver.getProcess().setMaxDiskLatencyNanos(TimeUnit.SECONDS.toNanos(3));
+        var beginCount = new AtomicInteger();
+        scenario.simulation.getNetwork().setDropFilter(message -> {
+            if (message.isLocal() && message.getRpcMethod().equals("cut.begin")) {
+                beginCount.incrementAndGet();
+            }
+            return false;
+        });
+        saver.getProcess().setMaxDiskLatencyNanos(TimeUnit.SECONDS.toNanos(2));
 
         assertThat(scenario.simulation.await(driver.startCapture()).parts()).isNotEmpty();
+        assertThat(beginCount).as("attempts of the cut").hasValue(1);
     }
 
     private void assertConsistentCapture(Scenario scenario) {
