@@ -1,0 +1,13 @@
+# Wide batches bypassed admission
+
+**Found by** a model-run test on real processes.
+
+**How it showed.** Batches of 500 partitions cut the useful rate to under a third, and a fifth of a light client's requests failed.
+
+**Cause.** A statement with 256 mutations in flight held one slot, so the admitted ones exceeded the coordinator's own limit. That refused single mutations, which wasted the rest of their batches.
+
+**Fix.** A statement holds a slot for each request in flight. If its width turns out only after its start and too many slots are taken, it runs with fewer requests in flight; see [the design](../../design/admission-by-cost.md). The useful rate was then 110% of the rate without overload, no batch failed in part, and the light client had no error.
+
+**Cost.** A shard runs about 1,024 mutations of wide statements at once, which bounds their rate where replicas are far away.
+
+**Test.** `OverloadTest`, the load "writes of many partitions".

@@ -1,0 +1,57 @@
+# Admitting statements by cost
+
+## Problem
+
+The gate of [Shedding load](overload.md) counted statements, with one limit for a shard. Model-run tests on real processes broke it in four ways:
+[statements that end at once](../bugs/limits/inline-statements-block-loop.md), [expensive reads on many connections](../bugs/limits/many-connections-starve-light-client.md),
+[wide batches](../bugs/limits/wide-batches-bypass-admission.md) and [one slow replica](../bugs/limits/slow-survivor-fails-other-ranges.md).
+The real resources are the loop's time, the requests in flight, and each replica's capacity.
+
+## Who goes next
+
+Only the last option was built. The others were judged by reasoning.
+
+| Option | Verdict |
+|---|---|
+| Let a connection without a running request always start one | A light client gets one request per latency, and thousands of connections void the limit |
+| Charge each connection the time that its requests are in flight | A light client's requests wait in the same queues, so it seems heavy: 20 a second of 0.3 s are 6 slots, and its share is below 1 |
+| Deficit round-robin or fair queuing over connections, by cost | In a schema refresh each of 1,000 connections uses about 4 ms. A client with 100 requests a second uses more during the burst, so it would go last |
+| Class each request by its statement id | Right from the first request, but a light client that uses the same statement on small partitions is classed as heavy |
+| **Classes of connections by recent cost, with equal time per class** | The number of expensive connections does not matter, and there is no priority queue |
+
+The cost is modelled: 10 µs per request to replicas, 500 ns per examined row and 4 ns per byte. The time on the loop is measured.
+
+**Measured time was at first trusted too far.** It counted for every statement, capped at four times the estimate. On four processors the light client still drifted into the class of the
+counts, and 7 to 20% of its requests were refused. A log of the queues showed that. The probable cause is that a write wakes other threads, which preempt the loop for milliseconds.
+For a read or write, measured time now counts only up to 1 µs per character of its text, and the light client had no error.
+
+**A burst allowance for all classes failed** in the simulator: 8,192 slots of wide writes were 2 s of work. Only cheap statements now exceed 1,024 slots.
+
+**A statement's slots are at most a quarter of the limit**, unless it has that many requests in flight. Otherwise one expensive statement blocked its own connection.
+
+A budget of 0.5 ms for every iteration would queue requests at ordinary saturation, so it is 2 ms until the shard is overloaded. Its timer is set only when half is used.
+
+## Slow replicas
+
+Again only the last was built.
+
+| Option | Verdict |
+|---|---|
+| A limit per replica in the coordinator, which refuses at once | Clients with bounded concurrency pile up on the slowest node, and would get errors where they are slowed today |
+| The same with a queue | It knows no connections, so a light client starves there, and the waiting reads hold result memory |
+| One pool for all slow ranges | A healthy node that pauses once for 100 ms would share a queue with the stalled one |
+| **A pool for each set of slow replicas, with the gate's rules** | Below |
+
+The coordinator's attempts mark the replicas that they still await after 100 ms. A statement looks up its partition only while some node is marked. If it has to wait, its attempt ends,
+so it holds only its body. Statements that started before the mark move too, once anything waits at the gate.
+
+A connection's limit of 512 was at first per pool. In the simulator a second pool appeared, for the slow node together with a briefly overloaded one, and the connection reached 1,111 requests.
+The limit now covers all pools.
+
+## What remains
+
+- Scans, and the log entry of a logged batch, are not attributed to a replica. Neither is a replica that is slow only for statements forwarded to it.
+- A running statement of several partitions moves only by its last one.
+- A replica's hidden work, such as skipping tombstones, is not in the cost. Such reads share the cheapest class.
+- Connections that were cheap and all turn expensive at once share the light client's class until each has finished one such statement.
+- The simulator charges for messages only, so a read of the local replica takes no time. Random seeds charge nothing.
