@@ -7,6 +7,7 @@
 
 ## design
 
+- [Admitting statements by cost](design/admission-by-cost.md)
 - [Keeping other threads off the loops' processors](design/affinity.md)
 - [Aggregates, groups and JSON at the coordinator](design/aggregates-and-json.md)
 - [Anti-entropy rounds and transfers](design/anti-entropy.md)
@@ -321,18 +322,22 @@
 - [Busy programs beside a node starved its collector](bugs/limits/busy-neighbor-starves-collector.md)
 - [Many conditions on one list delayed other clients](bugs/limits/conditions-decode-column-repeatedly.md)
 - [The limits on a statement's cost refused statements that b18cc03 served](bugs/limits/cost-limits-refuse-valid-statements.md)
+- [Requests that waited at a replica held unreserved memory](bugs/limits/deferred-requests-unreserved.md)
 - [Sorted files exhausted the descriptors](bugs/limits/descriptor-exhaustion.md)
 - [A schema change after a failed one skipped the survey of the heaps](bugs/limits/heap-survey-skipped-after-timeout.md)
+- [Statements that end at once blocked the loop](bugs/limits/inline-statements-block-loop.md)
 - [Invalid frames were accepted](bugs/limits/invalid-frames-accepted.md)
 - [A peer's message that broke an invariant was applied, or stopped the node](bugs/limits/invalid-peer-messages.md)
 - [A large logged batch stayed partial without any fault](bugs/limits/large-batch-never-finished.md)
 - [Large requests delay other clients (partly fixed)](bugs/limits/large-requests-delay-clients.md)
 - [Long keys stopped a node at every start](bugs/limits/long-keys-crash-loop.md)
+- [Slow reads on many connections starved a light client](bugs/limits/many-connections-starve-light-client.md)
 - [Short invalid statements filled the heap for good](bugs/limits/parser-cache-leak.md)
 - [One statement of a role without rights stopped a node](bugs/limits/parser-stack-overflow.md)
 - [One statement that repeats a value stopped the node](bugs/limits/repeated-value-expansion.md)
 - [Each reset connection logged a warning](bugs/limits/reset-connection-log-flood.md)
 - [`COPY FROM` and scans behind deleted partitions were slow](bugs/limits/slow-import-and-scan.md)
+- [One slow survivor made healthy nodes refuse requests for other ranges](bugs/limits/slow-survivor-fails-other-ranges.md)
 - [Large values stopped a node with a small heap](bugs/limits/small-heap-hostile-load.md)
 - [A paused rack blocked the messages between the other replicas](bugs/limits/stalled-peer-frames.md)
 - [A client that stopped within a request made other clients' writes fail](bugs/limits/stalled-upload.md)
@@ -340,6 +345,7 @@
 - [A bound set of 12 MB exhausted a heap of 1 GiB](bugs/limits/tuple-key-expansion.md)
 - [`verify` and scans over truncated rows had no bound on their steps](bugs/limits/unbounded-skipping.md)
 - [Healthy clients were reset in place of clients that did not read](bugs/limits/unread-responses.md)
+- [Wide batches bypassed admission](bugs/limits/wide-batches-bypass-admission.md)
 
 ## bugs/membership
 

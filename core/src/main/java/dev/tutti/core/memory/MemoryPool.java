@@ -27,7 +27,9 @@ public enum MemoryPool {
     /** The statements that other nodes have forwarded, and the unfinished proposals that their rounds find. It is never waited for. */
     FORWARDED(15, 8 << 10),
     /** The Paxos votes in progress, with the proposals that they hold. It is never waited for. */
-    VOTE(8, 8 << 10);
+    VOTE(8, 8 << 10),
+    /** The reads and writes that wait at a replica for an epoch, a sync or a bootstrap. It is never waited for. */
+    DEFERRED(8, 0);
 
     final int budgetPercent;
 
@@ -46,7 +48,8 @@ public enum MemoryPool {
                 || this == REQUEST
                 || this == REPLICA
                 || this == FORWARDED
-                || this == VOTE;
+                || this == VOTE
+                || this == DEFERRED;
     }
 
     /** Returns whether a client waits for each reservation. */

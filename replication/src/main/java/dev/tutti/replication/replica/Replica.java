@@ -8,6 +8,7 @@ import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RangeScanScope;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.ReadResultBuilder;
+import dev.tutti.core.data.RowSlice;
 import dev.tutti.core.data.Tokens;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.replication.ShardContext;
@@ -26,22 +27,27 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether one shard may apply a write or answer a read, and does so. Confined to the shard's event loop. */
 public final class Replica {
+
+    private static final int SLICE_OVERHEAD_BYTES = 64;
 
     private final ShardContext shard;
     private final Convergence convergence;
     private final ReplicaEligibility eligibility;
 
     private final RecentWrites recentWrites = new RecentWrites();
+    private final DeferredRequests deferredRequests;
     private final ResponseBarrier barrier = new ResponseBarrier();
 
     private Consumer<Mutation> batchLogListener = _ -> {};
 
     public Replica(ShardContext shard) {
         this.shard = shard;
+        deferredRequests = new DeferredRequests(shard.loop());
         convergence = shard.convergence();
         eligibility = shard.eligibility();
     }
@@ -83,12 +89,11 @@ public final class Replica {
             responder.respond(status, status == ReplicaStatus.TIMESTAMP_CLOSED ? convergence.getClosedTimestamp() : 0);
         } else if (eligibility.canAdmit(table.keyspaceId(), range)) {
             admit(new AdmittedWrite(fence, table.keyspaceId(), range, mutation, times, responder));
-        } else if (mayWait) {
-            shard.loop()
-                    .requireSuccess(convergence
-                            .waitUntilBootstrapStarts(table.keyspaceId(), range)
-                            .thenRun(() -> write(fence, mutation, times, isReplay, responder, false)));
-        } else {
+        } else if (!mayWait
+                || !deferredRequests.tryDefer(
+                        (long) mutation.key().bytes().length + mutation.rows().length,
+                        () -> convergence.waitUntilBootstrapStarts(table.keyspaceId(), range),
+                        () -> write(fence, mutation, times, isReplay, responder, false))) {
             responder.respond(ReplicaStatus.NOT_READY, 0);
         }
     }
@@ -285,9 +290,20 @@ public final class Replica {
 
         void startAfterPendingWrites() {
             if (recentWrites.mayHavePendingWrite(request.command().key(), request.expectedRows())) {
-                shard.loop().requireSuccess(shard.storage().awaitDurable().handle((_, _) -> start()));
+                startAfter(shard.storage()::awaitDurable);
             } else {
                 start();
+            }
+        }
+
+        private void startAfter(Supplier<CompletableFuture<?>> waitStarter) {
+            long byteCount = (long) request.expectedRows().length
+                    + request.command().key().bytes().length;
+            for (RowSlice slice : request.command().slices()) {
+                byteCount += SLICE_OVERHEAD_BYTES + slice.start().length + slice.end().length;
+            }
+            if (!deferredRequests.tryDefer(byteCount, waitStarter, this::start)) {
+                responder.respond(ReplicaStatus.OVERLOADED, 0);
             }
         }
 
@@ -358,10 +374,7 @@ public final class Replica {
             if (status == ReplicaStatus.NOT_READY && !hasWaitedForBootstrap) {
                 hasWaitedForBootstrap = true;
                 isAsynchronous = false;
-                shard.loop()
-                        .requireSuccess(convergence
-                                .waitUntilBootstrapStarts(table.keyspaceId(), range)
-                                .thenRun(this::start));
+                startAfter(() -> convergence.waitUntilBootstrapStarts(table.keyspaceId(), range));
                 return false;
             }
             if (status != ReplicaStatus.OK) {

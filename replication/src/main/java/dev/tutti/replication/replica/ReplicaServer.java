@@ -42,9 +42,6 @@ public final class ReplicaServer {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaServer.class);
 
-    /** Bounds the requests that wait for this shard to reach their coordinator's epoch. */
-    private static final int MAX_WAITING_COUNT = 4096;
-
     /** Storage bounds the number of reads that hold such a result. */
     private static final int MAX_UNRESERVED_RESULT_BYTES = 16 << 10;
 
@@ -65,7 +62,7 @@ public final class ReplicaServer {
 
     private final CoordinatorTimestamps coordinatorTimestamps;
     private final ByteWriter message = new ByteWriter();
-    private int waitingCount;
+    private final DeferredRequests deferredRequests;
 
     /** The last epoch whose fetch no request waited for. If that fetch failed, gossip delivers the epoch. */
     private long requestedEpoch;
@@ -73,6 +70,7 @@ public final class ReplicaServer {
     public ReplicaServer(ShardContext shard, Replica replica) {
         this.shard = shard;
         this.replica = replica;
+        deferredRequests = new DeferredRequests(shard.loop());
         coordinatorTimestamps = shard.cluster().getSchemaChanges().createCoordinatorTimestamps();
         readBatcher = new ReadBatcher(shard.loop(), shard.storage()::prefetch);
         confirmationBatcher = new ReadBatcher(shard.loop(), shard.storage()::prefetchMaxHlcTimes);
@@ -102,9 +100,10 @@ public final class ReplicaServer {
             var responder = new RemoteResponder(sender, MessageType.WRITE_RESPONSE, payload);
             shard.convergence().recordContact(sender.address());
             Fence fence = Fence.readFrom(payload);
+            int byteCount = payload.remaining();
             Operation operation = decoder.apply(payload);
             if (mustAwaitEpoch(fence, operation.key(), sender)) {
-                runAfterFetch(fence, responder, () -> operation.run(fence, new LargeRead(responder)));
+                runAfterFetch(fence, byteCount, responder, () -> operation.run(fence, new LargeRead(responder)));
             } else {
                 operation.run(fence, new LargeRead(responder));
             }
@@ -122,6 +121,7 @@ public final class ReplicaServer {
         var responder = new RemoteResponder(sender, MessageType.WRITE_RESPONSE, payload);
         shard.convergence().recordContact(sender.address());
         Fence fence = Fence.readFrom(payload);
+        int byteCount = payload.remaining();
         Mutation mutation = Mutation.readFrom(payload);
         if (!RowOrder.isAscending(mutation.rows())) {
             LOGGER.error("Refused a write from {}: its rows or cells are out of order", sender);
@@ -140,7 +140,8 @@ public final class ReplicaServer {
         if (!coordinatorTimestamps.admitWrite(sender.address(), mutation.key().tableId(), requestMicros)) {
             responder.respond(ReplicaStatus.OVERLOADED, 0);
         } else if (mustAwaitEpoch(fence, mutation.key(), sender)) {
-            runAfterFetch(fence, responder, () -> replica.write(fence, mutation, times, isReplay, responder));
+            runAfterFetch(
+                    fence, byteCount, responder, () -> replica.write(fence, mutation, times, isReplay, responder));
         } else {
             replica.write(fence, mutation, times, isReplay, responder);
         }
@@ -162,11 +163,12 @@ public final class ReplicaServer {
         var responder = new RemoteResponder(sender, MessageType.READ_RESPONSE, payload);
         shard.convergence().recordContact(sender.address());
         Fence fence = Fence.readFrom(payload);
+        int byteCount = payload.remaining();
         ReplicaRead request = ReplicaRead.readFrom(payload);
         responder.reportsIncarnation = request.hasFlag(ReplicaRead.REPORTS_INCARNATION);
         var read = new QueuedRead(fence, request, responder);
         if (mustAwaitEpoch(fence, request.command().key(), sender)) {
-            runAfterFetch(fence, responder, read);
+            runAfterFetch(fence, byteCount, responder, read);
         } else if (request.hasFlag(ReplicaRead.MAY_CONFIRM)) {
             confirmationBatcher.add(request.command().key(), read);
         } else {
@@ -188,20 +190,14 @@ public final class ReplicaServer {
         return false;
     }
 
-    /** The request runs even if the fetch fails, since the replica's own fence check decides. */
-    private void runAfterFetch(Fence fence, RemoteResponder responder, Runnable request) {
-        if (waitingCount >= MAX_WAITING_COUNT) {
+    /** The request runs even if the fetch fails or it has no memory to wait, since the replica's own fence check decides. */
+    private void runAfterFetch(Fence fence, int byteCount, RemoteResponder responder, Runnable request) {
+        if (!deferredRequests.tryDefer(
+                byteCount,
+                () -> shard.metadata().fetchEpoch(fence.epoch(), responder.coordinator.address()),
+                request)) {
             request.run();
-            return;
         }
-        waitingCount++;
-        shard.loop()
-                .requireSuccess(shard.metadata()
-                        .fetchEpoch(fence.epoch(), responder.coordinator.address())
-                        .thenRun(() -> {
-                            waitingCount--;
-                            request.run();
-                        }));
     }
 
     /** A read that waits for its batch, or for its coordinator's epoch. */
