@@ -528,6 +528,8 @@
 - [The migration guide left rows that the source had expired or deleted](bugs/tools/migration-guide-row-markers.md)
 - [Three outputs of commands were misleading](bugs/tools/misleading-command-output.md)
 - [The audit reported live rows as lost after a grace period was raised](bugs/tools/raised-grace-false-audit-warning.md)
+- [A refused `decommission` of several nodes removed some of them](bugs/tools/refused-decommission-removes-node.md)
+- [`rolling-restart` ended QUORUM in three ways, and two runs could not be resumed](bugs/tools/rolling-restart-ends-quorum.md)
 - [A comment swallowed the rest of a script with CR line ends](bugs/tools/script-line-ends.md)
 - [The shell failed on the TTLs of a collection](bugs/tools/shell-collection-ttl.md)
 - [The shell stored U+FFFD in place of text](bugs/tools/shell-input-encoding.md)

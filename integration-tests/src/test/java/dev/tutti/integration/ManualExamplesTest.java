@@ -105,6 +105,27 @@ class ManualExamplesTest {
                 "develop/go.md", "likes.go", "GO111MODULE=off GOPATH=/usr/share/gocode go run /tmp/tutti/likes.go");
     }
 
+    /** A resumed rolling restart runs its command again. */
+    @Test
+    void upgradeCommandIsRepeatable(@TempDir Path optDirectory) throws Exception {
+        Files.writeString(Files.createDirectory(optDirectory.resolve("tutti")).resolve("release"), "old");
+        Files.writeString(
+                Files.createDirectory(optDirectory.resolve("tutti-new")).resolve("release"), "new");
+        String command = ManualPage.read("operate/upgrade.md")
+                .getCode("sh")
+                .getFirst()
+                .split("'", -1)[1]
+                .replace("sudo ", "")
+                .replace("systemctl", "echo")
+                .replace("/opt/", optDirectory + "/");
+
+        for (int count = 0; count < 2; count++) {
+            assertThat(runScript(command)).contains("start tutti");
+            assertThat(optDirectory.resolve("tutti/release")).hasContent("new");
+            assertThat(optDirectory.resolve("tutti-old/release")).hasContent("old");
+        }
+    }
+
     /** Runs last, because it drops the table that the programs use. */
     @Order(Integer.MAX_VALUE)
     @ParameterizedTest(name = "{0}")

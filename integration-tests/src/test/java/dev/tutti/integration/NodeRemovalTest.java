@@ -73,6 +73,16 @@ class NodeRemovalTest {
             String address5 = cluster.getNode(5).getAddress();
             cluster.runCommand(4, "decommission", address4, address5, address5 + "0")
                     .assertFailure("no member");
+            cluster.runCommand(
+                            4,
+                            "decommission",
+                            address4,
+                            address5,
+                            cluster.getNode(3).getAddress())
+                    .assertFailure("below replication factor");
+            assertThat(cluster.getStatus().nodes())
+                    .hasSize(5)
+                    .allMatch(node -> node.membership().equals("NORMAL"));
             cluster.waitUntilHealthy(5);
 
             CommandResult.runTutti(List.of("decommission", address4, address5)).assertSuccess(address5 + " has left");

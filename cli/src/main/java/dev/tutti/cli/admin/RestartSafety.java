@@ -28,7 +28,6 @@ record RestartSafety(ClusterStatus status, Map<String, Placement> placements) {
                 && report.state() == ProcessState.SERVING
                 && report.isCoordinating()
                 && !report.hasUnwritableDisk()
-                && !node.isExcluded()
                 && report.unreadyRangeCount() == 0
                 && report.unavailableRanges().isEmpty()
                 && report.catchUps().isEmpty();
@@ -41,26 +40,36 @@ record RestartSafety(ClusterStatus status, Map<String, Placement> placements) {
                 .map(MemberStatus::address)
                 .collect(Collectors.toSet());
         for (var entry : placements.entrySet()) {
+            int factor = entry.getValue().replicationFactor();
             Optional<List<String>> replicas = entry.getValue().ranges().stream()
                     .flatMap(range -> Stream.of(range.replicas(), range.targetReplicas()))
-                    .filter(members -> losesMajority(members, addresses, remaining))
+                    .filter(members -> losesMajority(members, factor, addresses, remaining))
                     .findFirst();
             if (replicas.isPresent()) {
                 return Optional.of("a range of keyspace " + entry.getKey() + " would lose its quorum: "
                         + describeLoss(replicas.get(), addresses, remaining)
-                        + (replicas.get().size() < 3 ? "; to accept that, pass --ignore-keyspace" : ""));
+                        + (replicas.get().size() <= computeMajority(replicas.get(), factor)
+                                ? "; to accept that, pass --ignore-keyspace"
+                                : ""));
             }
         }
         // Fewer acceptors can never spare one, and requests do not need them.
-        return status.acceptors().size() >= 3 && losesMajority(status.acceptors(), addresses, remaining)
+        return status.acceptors().size() >= 3
+                        && losesMajority(status.acceptors(), status.acceptors().size(), addresses, remaining)
                 ? Optional.of("the metadata acceptors would lose their majority: "
                         + describeLoss(status.acceptors(), addresses, remaining))
                 : Optional.empty();
     }
 
-    private static boolean losesMajority(List<String> members, Collection<String> stopping, Set<String> remaining) {
+    /** A quorum is a majority of the factor, even if the cluster has fewer nodes. */
+    private static int computeMajority(List<String> members, int factor) {
+        return Math.max(members.size(), factor) / 2 + 1;
+    }
+
+    private static boolean losesMajority(
+            List<String> members, int factor, Collection<String> stopping, Set<String> remaining) {
         return members.stream().anyMatch(stopping::contains)
-                && members.stream().filter(remaining::contains).count() <= members.size() / 2;
+                && members.stream().filter(remaining::contains).count() < computeMajority(members, factor);
     }
 
     private static String describeLoss(List<String> members, Collection<String> stopping, Set<String> remaining) {

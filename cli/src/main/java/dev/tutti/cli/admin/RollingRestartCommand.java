@@ -1,6 +1,7 @@
 package dev.tutti.cli.admin;
 
 import dev.tutti.cli.support.CommandException;
+import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.server.api.AdminClient;
 import dev.tutti.server.api.AdminEndpoint;
 import dev.tutti.server.api.AdminException;
@@ -14,13 +15,18 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -76,6 +82,9 @@ public final class RollingRestartCommand extends AdminCommand {
     /** The members of the latest status, any of which can supply the next. */
     private List<MemberStatus> members = List.of();
 
+    /** The members whose steps have ended or were skipped. */
+    private final Set<UUID> finishedHostIds = new HashSet<>();
+
     @Override
     protected void run(AdminClient client, PrintWriter output) throws IOException, InterruptedException {
         if (command.stream().noneMatch(argument -> argument.contains(ADDRESS_PLACEHOLDER))) {
@@ -83,32 +92,32 @@ public final class RollingRestartCommand extends AdminCommand {
                     "COMMAND must contain " + ADDRESS_PLACEHOLDER + ", which stands for the node's address");
         }
         members = client.call(AdminEndpoint.STATUS).nodes();
-        List<List<String>> steps = planSteps();
-        int firstIndex = findFirstStep(steps);
-        for (int index = firstIndex; index < steps.size(); index++) {
-            List<String> addresses = steps.get(index);
-            output.printf("Step %d of %d: %s%n", index + 1, steps.size(), String.join(", ", addresses));
+        int stepCount = skipSteps();
+        boolean isFirstStep = true;
+        // Members may join and leave during the run.
+        for (List<List<String>> steps = planSteps(); !steps.isEmpty(); steps = planSteps()) {
+            List<String> addresses = steps.getFirst();
+            List<UUID> hostIds = listHostIds(addresses);
+            output.printf("Step %d of %d: %s%n", stepCount + 1, stepCount + steps.size(), String.join(", ", addresses));
             if (isDryRun) {
                 output.println("  " + findObstacle(client, addresses).orElse("could start now"));
-                continue;
+            } else {
+                Thread.sleep(isFirstStep ? Duration.ZERO : pause);
+                runStep(hostIds, output);
             }
-            Thread.sleep(index == firstIndex ? Duration.ZERO : pause);
-            try {
-                restartNodes(addresses, output);
-            } catch (CommandException e) {
-                throw new CommandException(
-                        e.getMessage() + "\nTo continue, fix the cause and add --resume-from " + addresses.getFirst(),
-                        e);
-            }
+            finishedHostIds.addAll(hostIds);
+            stepCount++;
+            isFirstStep = false;
         }
         if (!isDryRun) {
             output.println("All nodes have restarted.");
         }
     }
 
-    /** The order depends only on racks and addresses, so that a later run can resume it. */
+    /** Returns the remaining steps. The order depends only on racks and addresses, so that a later run can resume it. */
     private List<List<String>> planSteps() {
-        return List.copyOf(members.stream()
+        return List.copyOf(streamMembers()
+                .filter(node -> !finishedHostIds.contains(node.hostId()))
                 .sorted(Comparator.comparing(MemberStatus::rack).thenComparing(MemberStatus::address))
                 .collect(Collectors.groupingBy(
                         node -> groupsByRack ? node.rack() : node.address(),
@@ -117,36 +126,116 @@ public final class RollingRestartCommand extends AdminCommand {
                 .values());
     }
 
-    private int findFirstStep(List<List<String>> steps) {
+    /** A node that is being removed was declared stopped for good, so COMMAND must not start it. */
+    private Stream<MemberStatus> streamMembers() {
+        return members.stream().filter(node -> !node.membership().equals(NodeState.REMOVING.name()));
+    }
+
+    private List<UUID> listHostIds(List<String> addresses) {
+        return streamMembers()
+                .filter(node -> addresses.contains(node.address()))
+                .map(MemberStatus::hostId)
+                .toList();
+    }
+
+    private List<MemberStatus> listMembers(List<UUID> hostIds) {
+        return streamMembers().filter(node -> hostIds.contains(node.hostId())).toList();
+    }
+
+    private List<String> listAddresses(List<UUID> hostIds) {
+        return listMembers(hostIds).stream().map(MemberStatus::address).toList();
+    }
+
+    /** Marks the steps before that of --resume-from as finished, and returns their count. */
+    private int skipSteps() {
         if (firstHost == null) {
             return 0;
         }
         String address = NodeOptions.resolveAddress("--resume-from", firstHost);
-        return steps.indexOf(steps.stream()
-                .filter(step -> step.contains(address))
-                .findFirst()
-                .orElseThrow(() -> new CommandException("--resume-from=" + address + " is not a member")));
+        List<List<String>> steps = planSteps();
+        List<List<String>> skipped =
+                steps.stream().takeWhile(step -> !step.contains(address)).toList();
+        if (skipped.size() == steps.size()) {
+            throw new CommandException(
+                    "--resume-from=" + address + " is not a member; --dry-run lists the present steps");
+        }
+        skipped.forEach(step -> finishedHostIds.addAll(listHostIds(step)));
+        return skipped.size();
     }
 
-    private void restartNodes(List<String> addresses, PrintWriter output) throws IOException, InterruptedException {
-        waitUntilClear(client -> findObstacle(client, addresses), output);
+    private void runStep(List<UUID> hostIds, PrintWriter output) throws IOException, InterruptedException {
+        try {
+            restartNodes(hostIds, output);
+        } catch (CommandException e) {
+            String resumption = planSteps().stream()
+                    .findFirst()
+                    .map(step -> "\nTo continue, fix the cause and add --resume-from " + step.getFirst())
+                    .orElse("");
+            throw new CommandException(e.getMessage() + resumption, e);
+        }
+    }
+
+    private void restartNodes(List<UUID> hostIds, PrintWriter output) throws IOException, InterruptedException {
+        var agreeingAddresses = new HashSet<String>();
+        waitUntilClear(
+                client -> findObstacle(client, listAddresses(hostIds))
+                        .or(() -> findSilentNode(hostIds))
+                        .or(() -> findObstacleOfAnyObserver(listAddresses(hostIds), agreeingAddresses)),
+                output);
         // A node that is down, as after a failed step, needs only the command.
-        List<String> runningAddresses = members.stream()
-                .filter(node -> node.report() != null && addresses.contains(node.address()))
+        List<String> runningAddresses = listMembers(hostIds).stream()
+                .filter(node -> node.report() != null)
                 .map(MemberStatus::address)
                 .toList();
         output.println("  draining");
         callNodes(runningAddresses, client -> client.call(AdminEndpoint.DRAIN, new AdminEndpoint.Empty(), timeout));
         // Another node may have failed during the drain.
-        waitUntilClear(client -> findObstacle(client, addresses), output);
+        waitUntilClear(client -> findObstacle(client, listAddresses(hostIds)), output);
         output.println("  running the command");
-        callNodes(addresses, client -> runCommand(client.getHost()));
-        // A drained node serves again only after a restart.
-        waitUntilClear(client -> findAbsence(client, addresses), output);
+        long commandStartNanos = System.nanoTime();
+        callNodes(listAddresses(hostIds), client -> runCommand(client.getHost()));
+        waitUntilClear(client -> findAbsence(client, hostIds, commandStartNanos), output);
+    }
+
+    private Optional<String> findSilentNode(List<UUID> hostIds) {
+        return listMembers(hostIds).stream()
+                .filter(node -> node.isUp() && node.report() == null)
+                .findFirst()
+                .map(node -> node.address() + " is up, but does not report, so it cannot be drained");
+    }
+
+    /**
+     * Each node that stays must reach the quorums itself, and only its own status shows its broken links.
+     *
+     * @param agreeingAddresses the nodes that have found no obstacle, and are not asked again
+     */
+    private Optional<String> findObstacleOfAnyObserver(List<String> addresses, Set<String> agreeingAddresses) {
+        for (MemberStatus observer : members) {
+            if (!RestartSafety.isIntact(observer)
+                    || addresses.contains(observer.address())
+                    || agreeingAddresses.contains(observer.address())) {
+                continue;
+            }
+            try (AdminClient client = createClient(observer.address())) {
+                Optional<String> obstacle = findObstacle(client, client.call(AdminEndpoint.STATUS), addresses);
+                if (obstacle.isPresent()) {
+                    return Optional.of("as seen by " + observer.address() + ", " + obstacle.get());
+                }
+                agreeingAddresses.add(observer.address());
+            } catch (AdminException e) {
+                return Optional.of(observer.address() + " does not report its status: " + e.getMessage());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+        return Optional.empty();
     }
 
     private Optional<String> findObstacle(AdminClient client, List<String> addresses) {
-        ClusterStatus status = fetchStatus(client);
+        return findObstacle(client, fetchStatus(client), addresses);
+    }
+
+    private Optional<String> findObstacle(AdminClient client, ClusterStatus status, List<String> addresses) {
         var placements = new TreeMap<String, Placement>();
         status.keyspaces().stream()
                 .map(ClusterStatus.Availability::keyspace)
@@ -156,14 +245,14 @@ public final class RollingRestartCommand extends AdminCommand {
         return new RestartSafety(status, placements).findObstacle(addresses);
     }
 
-    private Optional<String> findAbsence(AdminClient client, List<String> addresses) {
-        ClusterStatus status = fetchStatus(client);
-        return addresses.stream()
-                .filter(address -> Statuses.findNode(status, address)
-                        .filter(RestartSafety::isIntact)
-                        .isEmpty())
+    private Optional<String> findAbsence(AdminClient client, List<UUID> hostIds, long commandStartNanos) {
+        fetchStatus(client);
+        long maxUptimeSeconds = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - commandStartNanos);
+        return listMembers(hostIds).stream()
+                .filter(node -> !RestartSafety.isIntact(node)
+                        || Objects.requireNonNull(node.report()).uptimeSeconds() > maxUptimeSeconds)
                 .findFirst()
-                .map(address -> address + " has not restarted and caught up");
+                .map(node -> node.address() + " has not restarted and caught up");
     }
 
     private ClusterStatus fetchStatus(AdminClient client) {

@@ -51,8 +51,19 @@ class RestartSafetyTest {
                 .contains("--ignore-keyspace");
     }
 
+    @Test
+    void needsMajorityOfFactorThatExceedsTheNodeCount() {
+        var placement = new Placement(1, List.of(new Placement.Range(0, 1, INTACT, INTACT)), 5);
+
+        assertThat(new RestartSafety(StatusPrinterTest.createStatus(1), Map.of("zolt", placement))
+                        .findObstacle(List.of(FIRST)))
+                .get()
+                .asString()
+                .contains("would lose its quorum", "--ignore-keyspace");
+    }
+
     private static Optional<String> findObstacle(List<String> replicas, List<String> targets, String... stopping) {
-        var placement = new Placement(1, List.of(new Placement.Range(0, 1, replicas, targets)));
+        var placement = new Placement(1, List.of(new Placement.Range(0, 1, replicas, targets)), replicas.size());
         return new RestartSafety(StatusPrinterTest.createStatus(1), Map.of("zolt", placement))
                 .findObstacle(List.of(stopping));
     }

@@ -60,6 +60,16 @@ public final class MetadataEditor {
         return new ClusterMetadata(builder.toSnapshot());
     }
 
+    /**
+     * Applies changes in their order to a copy of base. downNodeIds is ascending.
+     *
+     * @throws ChangeFailedException if one of them would be rejected
+     */
+    public static void checkChanges(
+            ClusterMetadata base, List<? extends MetadataChange> changes, List<Integer> downNodeIds) {
+        changes.forEach(new MetadataEditor(base, base.getEpoch() + 1, 0, 0, downNodeIds)::applyChange);
+    }
+
     /** Returns the schema and roles that change would give, or base if it would be rejected. Placement is not derived. */
     public static ClusterMetadata previewChange(ClusterMetadata base, MetadataChange change, long wallMicros) {
         var editor = new MetadataEditor(base, base.getEpoch() + 1, wallMicros, 0, List.of());

@@ -5,6 +5,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE
 
 import dev.tutti.cluster.ClusterService;
 import dev.tutti.cluster.OperatorConfirmations;
+import dev.tutti.cluster.change.MetadataEditor;
 import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.metadata.AcceptedDataLoss;
 import dev.tutti.cluster.metadata.MemberHistory;
@@ -234,11 +235,17 @@ final class AdminRoutes {
     }
 
     private CompletableFuture<?> proposeForNodes(List<String> hosts, IntFunction<RingChange> createChange) {
-        // An unknown host must fail the request before any change is proposed.
+        // An unknown host or a refusal must fail the request before any change is proposed.
         List<RingChange> changes = hosts.stream()
                 .mapToInt(host -> findNodeId(getCluster(), host))
                 .mapToObj(createChange)
                 .toList();
+        if (changes.size() > 1) {
+            MetadataEditor.checkChanges(
+                    getCluster().getMetadata(),
+                    changes,
+                    getCluster().getLiveness().getDownNodeIds());
+        }
         CompletableFuture<?> decided =
                 Futures.collect(changes.stream().map(getCluster()::propose).toList());
         return hosts.size() == 1

@@ -1,5 +1,6 @@
 package dev.tutti.server.api;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.ReplicaSet;
@@ -8,8 +9,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** The replicas of one keyspace's ranges, in token order. Neighbours with the same replicas are joined. */
-public record Placement(long epoch, List<Range> ranges) {
+/**
+ * The replicas of one keyspace's ranges, in token order. Neighbours with the same replicas are joined.
+ *
+ * @param replicationFactor may exceed a range's replica count; 0 from protocol version 5
+ */
+public record Placement(
+        long epoch,
+        List<Range> ranges,
+        @JsonProperty(required = false) int replicationFactor) {
     public record Request(String keyspace) {}
 
     /** @param targetReplicas differ from replicas while the range moves */
@@ -34,7 +42,7 @@ public record Placement(long epoch, List<Range> ranges) {
                     : Tokens.getFirstToken(index, metadata.getRangeCount());
             ranges.add(new Range(firstToken, Tokens.getLastToken(index, metadata.getRangeCount()), replicas, targets));
         }
-        return new Placement(metadata.getEpoch(), ranges);
+        return new Placement(metadata.getEpoch(), ranges, keyspace.replication().factor());
     }
 
     private static List<String> listAddresses(ClusterMetadata metadata, int[] nodeIds) {
