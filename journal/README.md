@@ -497,6 +497,7 @@
 - [Compaction beside large values wrote thousands of tiny files](bugs/storage/compaction-tiny-files.md)
 - [One SELECT behind many range tombstones stopped every replica](bugs/storage/range-tombstone-read.md)
 - [Range deletes made a partition unreadable](bugs/storage/range-tombstones-unreadable.md)
+- [After two changes of the shard count, a node refused writes indefinitely](bugs/storage/resharded-layers-never-merge.md)
 - [A start with another `shards` failed on a leftover file](bugs/storage/resharding-leftover-file.md)
 - [Root indexes with keys just under 512 bytes exhausted the heap](bugs/storage/root-indexes-exhaust-heap.md)
 

@@ -6,6 +6,7 @@ import dev.tutti.core.runtime.BackgroundScheduler;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.storage.engine.NodeStorage;
+import dev.tutti.storage.rows.KeySelection;
 import dev.tutti.testkit.simulation.ImmediateBackgroundScheduler;
 import dev.tutti.testkit.simulation.SimulatedMachine;
 import dev.tutti.testkit.simulation.SimulatedProcess;
@@ -80,7 +81,11 @@ final class NodeFixture {
     SortedMap<PartitionKey, byte[]> scanAll(int shard) {
         try {
             return EngineFixture.drainScanner(engines.get(shard)
-                    .openScanner(new ScanRequest(null, EngineFixture.ALL_RANGES, ScanRequest.ALL_HLC_TIMES, null)));
+                    .openScanner(new ScanRequest(
+                            null,
+                            KeySelection.createAllRanges(settings.rangeCount()),
+                            ScanRequest.ALL_HLC_TIMES,
+                            null)));
         } catch (StorageException e) {
             throw new UncheckedIOException(e);
         }

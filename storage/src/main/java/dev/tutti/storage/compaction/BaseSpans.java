@@ -51,7 +51,7 @@ public final class BaseSpans {
                 .toList();
     }
 
-    private static int countRuns(List<LiveFile> files) {
+    static int countRuns(List<LiveFile> files) {
         var runIds = new HashSet<Long>();
         for (LiveFile source : files) {
             runIds.add(source.getRunId());

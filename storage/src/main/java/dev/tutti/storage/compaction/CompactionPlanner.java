@@ -325,6 +325,7 @@ public final class CompactionPlanner {
                 new SpaceSurvey.Input(
                         files,
                         compactor.captureRetention(),
+                        collectLockedIds(),
                         collectUnavailableIds(),
                         space.getLevel(),
                         maxGarbageFileId,

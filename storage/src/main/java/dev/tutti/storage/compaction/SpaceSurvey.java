@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 
 /**
  * Chooses the next compaction that reclaims space: a merge of one span into the base run, a purge of one span, or a rewrite
- * of one file that is partly hidden. Works from file summaries and does no I/O, but is too slow for the loop.
+ * of one file that is partly hidden. Before those, it merges the layers that {@link RunTiers} cannot remove. Works from file summaries and does no I/O, but is too slow for the loop.
  * It runs after each flush and compaction, so the code for one span avoids streams.
  */
 final class SpaceSurvey {
@@ -33,11 +33,18 @@ final class SpaceSurvey {
     /** While a span is due, those of its table that are nearly due are merged too, in key order, which empties whole files. */
     private static final double MIN_SWEPT_URGENCY = 0.6;
 
+    /**
+     * The files of a run overlap if they come from other shards, so a run can have any number of layers. {@link RunTiers}
+     * bounds only the number of runs. A span is merged once it has this many layers beyond one per run.
+     */
+    private static final int MIN_EXCESS_LAYER_COUNT = 24;
+
     private static final Comparator<FileSlice> LARGEST_FIRST =
             (first, second) -> Double.compare(second.bytes(), first.bytes());
 
     /**
-     * @param unavailableFileIds the inputs of running compactions, and files whose space would not return
+     * @param lockedFileIds the inputs of running compactions, and damaged files that must be kept
+     * @param unavailableFileIds those, and files whose space would not return
      * @param maxGarbageFileId garbage in later files is ignored, so that a wrong estimate cannot cause an endless loop
      * @param sweepPosition where the last merge ended
      * @param hasPurgeAllowance whether garbage that does not pay for its removal may be removed
@@ -45,6 +52,7 @@ final class SpaceSurvey {
     record Input(
             FileSet files,
             Retention retention,
+            Set<Long> lockedFileIds,
             Set<Long> unavailableFileIds,
             DiskSpace.Level space,
             long maxGarbageFileId,
@@ -62,6 +70,7 @@ final class SpaceSurvey {
     private final Input input;
     private final long fileBytes;
     private final int rangeCount;
+    private final List<Proposal> layerMerges = new ArrayList<>();
     private final List<Proposal> merges = new ArrayList<>();
     private final List<Proposal> cleanups = new ArrayList<>();
 
@@ -74,7 +83,9 @@ final class SpaceSurvey {
     /** Returns the compactions that are due, the best first. They may share inputs. */
     List<Proposal> listProposals() {
         for (KeySpan span : BaseSpans.divideKeys(input.files(), fileBytes, rangeCount)) {
-            surveySpan(span, estimateSlices(span));
+            List<LiveFile> sources = input.files().select(span);
+            proposeLayerMerge(span, sources);
+            surveySpan(span, estimateSlices(span, sources));
         }
         for (LiveFile source : input.files().listAll()) {
             if (isAvailable(source) && mayCountGarbage(source)) {
@@ -82,7 +93,8 @@ final class SpaceSurvey {
             }
         }
         cleanups.sort(Comparator.comparingDouble(Proposal::urgency).reversed());
-        var proposals = new ArrayList<>(selectCleanups(1, Double.POSITIVE_INFINITY));
+        var proposals = new ArrayList<>(layerMerges);
+        proposals.addAll(selectCleanups(1, Double.POSITIVE_INFINITY));
         Set<Integer> dueTableIds = merges.stream()
                 .filter(proposal -> proposal.urgency() >= 1)
                 .map(Proposal::getTableId)
@@ -108,9 +120,26 @@ final class SpaceSurvey {
                 .toList();
     }
 
-    private List<FileSlice> estimateSlices(KeySpan span) {
+    /** A file without a row in span is an input too, since it counts as a layer until the merge hides that span. */
+    private void proposeLayerMerge(KeySpan span, List<LiveFile> sources) {
+        if (sources.size() <= MIN_EXCESS_LAYER_COUNT) {
+            return;
+        }
+        var inputs = new ArrayList<>(sources);
+        inputs.removeIf(source -> input.lockedFileIds().contains(source.file().getId()));
+        if (new FileSet(inputs).getLayerCount() - BaseSpans.countRuns(inputs) >= MIN_EXCESS_LAYER_COUNT) {
+            layerMerges.add(
+                    new Proposal(new Compaction("layer", inputs, span, LiveFile.BASE_RUN, separatesUnrepaired()), 1));
+        }
+    }
+
+    private boolean separatesUnrepaired() {
+        return input.separatesUnrepaired() && !input.space().isScarce();
+    }
+
+    private List<FileSlice> estimateSlices(KeySpan span, List<LiveFile> sources) {
         var slices = new ArrayList<FileSlice>();
-        for (LiveFile source : input.files().select(span)) {
+        for (LiveFile source : sources) {
             if (!isIgnored(source)) {
                 FileSlice slice = FileSlice.estimate(source, span, input.retention());
                 if (slice.bytes() > 0) {
@@ -171,12 +200,7 @@ final class SpaceSurvey {
         double garbageBytes =
                 FileSlice.sum(slices, slice -> mayCountGarbage(slice.source()) ? slice.purgeableBytes() : 0)
                         + FileSlice.estimateDeletedBytes(tombstones, base, FileSlice.TableCounts::purgeableShare);
-        var purge = new Compaction(
-                "purge",
-                listSources(slices),
-                span,
-                LiveFile.BASE_RUN,
-                input.separatesUnrepaired() && !input.space().isScarce());
+        var purge = new Compaction("purge", listSources(slices), span, LiveFile.BASE_RUN, separatesUnrepaired());
         cleanups.add(new Proposal(purge, garbageBytes / FileSlice.sum(slices, FileSlice::bytes) / MIN_GARBAGE_SHARE));
     }
 
