@@ -12,4 +12,4 @@ which it has not kept them, and changes the writer's id before it resumes. [The 
 **Cost.** Each such write is copied once, and kept until all replicas have answered. A replica that is down gets no hints for ranges with such statements,
 so repair brings it those rows. Each busy counter gains one cell when it returns.
 
-**Tests.** `CounterAtomicityTest`. `AdditionHistory` checks two counters of a row against each other, at every level.
+**Tests.** `CounterAtomicityTest`. `AdditionHistory` checks two counters of a row against each other, at every level. Without the fix, 2 of about 300 seeds fail, and none of about 250 did before the workload preferred one writer and read after each increment.

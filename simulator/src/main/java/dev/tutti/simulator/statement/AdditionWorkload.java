@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,6 +44,8 @@ public final class AdditionWorkload {
     private static final int PARTITION_COUNT = 4;
     private static final int ACTIVE_ROW_COUNT = 16;
     private static final int MAX_BURST_SIZE = 4;
+    private static final int FOLLOWING_READ_COUNT = 2;
+    private static final int MEAN_WRITES_PER_WRITER = 20;
     private static final long MAX_BURST_NANOS = 10_000_000;
     private static final long MEAN_BURST_INTERVAL_NANOS = 60_000_000;
 
@@ -60,6 +63,7 @@ public final class AdditionWorkload {
     /** The deletes of ranges and partitions, which may also cover rows that are created later. */
     private final List<RangeDelete> rangeDeletes = new ArrayList<>();
 
+    private @Nullable SimulatedNode preferredWriter;
     private long startMicros;
     private long lastTimestamp;
     private int pendingCount;
@@ -116,7 +120,8 @@ public final class AdditionWorkload {
             String text = "CREATE TABLE IF NOT EXISTS %s, k int, c int, PRIMARY KEY (k, c)) WITH gc_grace_seconds = %d"
                     .formatted(table, cluster.getLayout().graceSeconds());
             retryUntilSuccessful(
-                    "a table cannot be created", () -> execute(ConsistencyLevel.ALL, text, drawTimestamp()));
+                    "a table cannot be created",
+                    () -> execute(drawNode(), ConsistencyLevel.ALL, text, drawTimestamp()));
         }
         while (activeRows.size() < ACTIVE_ROW_COUNT) {
             activeRows.add(createRow(random.nextInt(4) > 0));
@@ -221,7 +226,13 @@ public final class AdditionWorkload {
             row.history.recordPairedAddition(id);
         }
         String text = "UPDATE " + row.getTable() + " SET v = " + value + row.formatWhere();
-        return sendWrite(row, id, consistency, text, drawTimestamp(), row.history::recordAddition);
+        return sendWrite(row, id, consistency, text, drawTimestamp(), write -> {
+            row.history.recordAddition(write);
+            // A replica that has missed an earlier write shows that only until it is repaired.
+            for (int count = isRunning && row.isCounter ? FOLLOWING_READ_COUNT : 0; count > 0; count--) {
+                var _ = sendRead(row, ConsistencyLevel.ONE, false);
+            }
+        });
     }
 
     private CompletableFuture<CqlResponse> sendDelete(Row row, ConsistencyLevel consistency) {
@@ -285,7 +296,7 @@ public final class AdditionWorkload {
                         id == AdditionHistory.ALL_IDS && consistency != ConsistencyLevel.ALL
                                 ? ConsistencyLevel.QUORUM
                                 : consistency);
-        return execute(consistency, text, timestamp).thenApply(response -> {
+        return execute(drawWriter(), consistency, text, timestamp).thenApply(response -> {
             boolean isUnknown =
                     response.error() == ErrorCode.WRITE_TIMEOUT || response.error() == ErrorCode.WRITE_FAILURE;
             Operation.Outcome outcome = response.isSuccess()
@@ -307,7 +318,7 @@ public final class AdditionWorkload {
     private CompletableFuture<CqlResponse> sendRead(Row row, ConsistencyLevel consistency, boolean followsConvergence) {
         Supplier<Operation.Span> span = cluster.getHistory().beginSpan("a client", consistency);
         String text = (row.isCounter ? "SELECT v, w FROM " : "SELECT v FROM ") + row.getTable() + row.formatWhere();
-        return execute(consistency, text, drawTimestamp()).thenApply(response -> {
+        return execute(drawNode(), consistency, text, drawTimestamp()).thenApply(response -> {
             if (response.isSuccess()) {
                 List<Integer> ids = row.isCounter ? decodeCounter(response.values(), 0) : response.values();
                 List<Integer> pairedIds = row.isCounter ? decodeCounter(response.values(), 1) : List.of();
@@ -330,8 +341,20 @@ public final class AdditionWorkload {
         return lastTimestamp;
     }
 
-    private CompletableFuture<CqlResponse> execute(ConsistencyLevel consistency, String text, long timestamp) {
-        SimulatedNode node = cluster.drawNode(SimulatedNode::isServing).orElse(null);
+    private @Nullable SimulatedNode drawNode() {
+        return cluster.drawNode(SimulatedNode::isServing).orElse(null);
+    }
+
+    /** Most writes go through one node for a while, so that they add to the same cells. */
+    private @Nullable SimulatedNode drawWriter() {
+        if (preferredWriter == null || !preferredWriter.isServing() || random.nextInt(MEAN_WRITES_PER_WRITER) == 0) {
+            preferredWriter = drawNode();
+        }
+        return random.nextInt(3) == 0 ? drawNode() : preferredWriter;
+    }
+
+    private CompletableFuture<CqlResponse> execute(
+            @Nullable SimulatedNode node, ConsistencyLevel consistency, String text, long timestamp) {
         if (node == null) {
             return CompletableFuture.completedFuture(
                     new CqlResponse(ErrorCode.UNAVAILABLE, "no node is serving", List.of(), List.of()));
