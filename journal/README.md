@@ -452,6 +452,7 @@
 ## bugs/snapshots
 
 - [Three faults in a snapshot's export of logged batches](bugs/snapshots/batch-export.md)
+- [A snapshot to a directory failed unless the command ran as the nodes' user](bugs/snapshots/directory-excludes-nodes.md)
 - [Rows of a restore arrived after a TRUNCATE](bugs/snapshots/restore-after-truncate.md)
 - [Four ordinary cases blocked a snapshot or a restore for good](bugs/snapshots/restore-cannot-be-repeated.md)
 - [A restore continued the interrupted restore of another keyspace](bugs/snapshots/restore-continues-other-table.md)
