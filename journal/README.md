@@ -334,6 +334,7 @@
 - [Slow reads on many connections starved a light client](bugs/limits/many-connections-starve-light-client.md)
 - [Short invalid statements filled the heap for good](bugs/limits/parser-cache-leak.md)
 - [One statement of a role without rights stopped a node](bugs/limits/parser-stack-overflow.md)
+- [A long prepared statement was compiled on the loop after each schema change](bugs/limits/recompilation-on-the-loop.md)
 - [One statement that repeats a value stopped the node](bugs/limits/repeated-value-expansion.md)
 - [Each reset connection logged a warning](bugs/limits/reset-connection-log-flood.md)
 - [`COPY FROM` and scans behind deleted partitions were slow](bugs/limits/slow-import-and-scan.md)

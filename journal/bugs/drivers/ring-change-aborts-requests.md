@@ -20,7 +20,7 @@ A decommissioned node stays in the node tables of each control connection for 10
 | Draining a node from the start of its decommission | A small cluster finishes before the drivers have left |
 
 **Result.** With the fix, none of 50,616 increments was counted twice in the same test. In a decommission, two sessions each of Python, gocql and Node.js sent 22,117 increments without retries, and got no error.
-One session of each had the leaving node as its contact point.
+One session of each had the leaving node as its contact point. On e44a114f the same run gave four errors, at least one with each driver.
 
 **Cost.** Two reads of the node tables per Python session and ring change, in place of one. Drivers other than Java 4 list a decommissioned node 10 s longer.
 

@@ -11,4 +11,4 @@
 
 **Cost.** One comparison per operation. A statement allocates only when its unset values differ from those of its last execution.
 
-**Test.** `JsonColumnDropTest`.
+**Test.** `JsonColumnDropTest`, and `PreparedStatementTest.recordsNoWriteOfUnsetColumn`.

@@ -6,11 +6,14 @@ import com.datastax.oss.protocol.internal.ProtocolConstants;
 import com.datastax.oss.protocol.internal.request.Execute;
 import com.datastax.oss.protocol.internal.request.Query;
 import com.datastax.oss.protocol.internal.request.query.QueryOptions;
+import com.datastax.oss.protocol.internal.response.Result;
 import com.datastax.oss.protocol.internal.response.error.Unprepared;
 import com.datastax.oss.protocol.internal.response.result.Prepared;
 import com.datastax.oss.protocol.internal.response.result.Rows;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,6 +46,30 @@ class PreparedStatementTest {
 
         assertThat(((Rows) client.call(TestClient.createExecute(prepared))).getMetadata().columnSpecs)
                 .isEmpty();
+    }
+
+    @Test
+    void compilesLongStatementOffTheLoopAfterSchemaChange() {
+        Prepared prepared = client.prepare("SELECT c FROM t WHERE a IN (1" + ", 2".repeat(3_000) + ")");
+        client.run("ALTER TABLE t ADD b int");
+        node.process.stallDisk(TimeUnit.MILLISECONDS.toNanos(1_500));
+
+        client.send(client.encode(1, TestClient.createExecute(prepared)));
+
+        assertThat(client.receiveAll()).as("responses while no worker runs").isEmpty();
+        assertThat(client.receiveFrame().message).isInstanceOf(Rows.class);
+    }
+
+    @Test
+    void recordsNoWriteOfUnsetColumn() {
+        Prepared prepared = client.prepare("INSERT INTO t (a, c) VALUES (2, ?)");
+        node.data.setFixedDelay(Duration.ofMillis(500));
+        client.send(client.encode(1, TestClient.createExecute(prepared, ProtocolConstants.UNSET_VALUE)));
+
+        node.connect().run("ALTER TABLE t DROP c");
+
+        // A write of the dropped column would have an unknown outcome.
+        assertThat(client.receiveFrame().message).isInstanceOf(Result.class);
     }
 
     /** ScyllaDB 20860. */

@@ -23,6 +23,7 @@ final class TestNode implements Authenticator {
     static final String ADMINISTRATOR = ADMINISTRATOR_NAME;
     static final String ADMINISTRATOR_PASSWORD = "admin-password";
 
+    final SimulatedProcess process;
     final Simulation simulation = new Simulation(1);
     final InMemoryCluster cluster;
     final InMemoryDataService data;
@@ -54,7 +55,7 @@ final class TestNode implements Authenticator {
     }
 
     TestNode(CqlSettings settings, long memoryBudgetBytes, int protocolVersion) {
-        SimulatedProcess process = simulation.addMachine("10.0.0.1").startProcess();
+        process = simulation.addMachine("10.0.0.1").startProcess();
         process.setMemoryBudgetBytes(memoryBudgetBytes);
         loop = process.getLoop(0);
         cluster = new InMemoryCluster("10.0.0.1", protocolVersion, loop.getClock());

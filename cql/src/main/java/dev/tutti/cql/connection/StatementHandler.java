@@ -30,13 +30,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one connection's QUERY, PREPARE, EXECUTE and BATCH requests. Confined to its loop. */
 final class StatementHandler {
-    /** Longer text is compiled on another thread, because parsing takes up to 1 microsecond per character. */
-    private static final int MAX_INLINE_TEXT_LENGTH = 4_096;
-
     private static final int TEXT_ENTRY = 0;
     private static final int PREPARED_ENTRY = 1;
 
@@ -95,6 +93,24 @@ final class StatementHandler {
     }
 
     private void executePrepared(StatementAttempt attempt, StatementId id) {
+        int textLength = statements.getOutdatedTextLength(id.key());
+        if (textLength == 0) {
+            bindAndExecute(attempt, id);
+        } else {
+            recompile(attempt, textLength, List.of(id), () -> bindAndExecute(attempt, id));
+        }
+    }
+
+    /** Compiles statements for the current schema off the loop, so that continuation finds them in the cache. */
+    private void recompile(StatementAttempt attempt, int maxTextLength, List<StatementId> ids, Runnable continuation) {
+        compile(
+                attempt,
+                maxTextLength,
+                () -> ids.stream().map(id -> statements.findPrepared(id.key())).toList(),
+                _ -> continuation.run());
+    }
+
+    private void bindAndExecute(StatementAttempt attempt, StatementId id) {
         QueryOptions options = attempt.getOptions();
         CompiledStatement statement = preparedIds.requireStatement(id, options.skipsMetadata(), false);
         if (id.resultVersion() != statement.id().resultVersion()) {
@@ -126,7 +142,7 @@ final class StatementHandler {
             StatementAttempt attempt, long textLength, Supplier<T> compilation, Consumer<T> continuation) {
         StatementContext context = attempt.getContext();
         context.setTextLength(textLength);
-        if (textLength <= MAX_INLINE_TEXT_LENGTH) {
+        if (textLength <= StatementCache.MAX_INLINE_TEXT_LENGTH) {
             continuation.accept(compilation.get());
         } else {
             long byteCount = StatementParser.estimateMemoryBytes(textLength);
@@ -181,6 +197,26 @@ final class StatementHandler {
 
     private void executeBatch(StatementAttempt attempt, BatchType type, List<BatchEntry> entries) {
         begin(attempt, RequestKind.WRITE, BatchPlan.DESCRIPTION);
+        int maxTextLength = 0;
+        for (int index = 0; index < entries.size(); index++) {
+            if (entries.get(index) instanceof PreparedEntry entry) {
+                maxTextLength = Math.max(
+                        maxTextLength,
+                        statements.getOutdatedTextLength(entry.id().key()));
+            }
+        }
+        if (maxTextLength == 0) {
+            bindAndExecuteBatch(attempt, type, entries);
+            return;
+        }
+        List<StatementId> ids = entries.stream()
+                .flatMap(entry -> entry instanceof PreparedEntry prepared ? Stream.of(prepared.id()) : Stream.empty())
+                .distinct()
+                .toList();
+        recompile(attempt, maxTextLength, ids, () -> bindAndExecuteBatch(attempt, type, entries));
+    }
+
+    private void bindAndExecuteBatch(StatementAttempt attempt, BatchType type, List<BatchEntry> entries) {
         var bound = new BoundStatement[entries.size()];
         long textLength = 0;
         for (int index = 0; index < bound.length; index++) {

@@ -28,6 +28,9 @@ public final class StatementCache {
     /** The capacity of largeStatements, as a multiple of capacityBytes. It fits any batch of maxTextLength. */
     private static final int LARGE_CAPACITY_FACTOR = 2;
 
+    /** Longer text is compiled on another thread, because parsing takes up to 1 microsecond per character. */
+    public static final int MAX_INLINE_TEXT_LENGTH = 4_096;
+
     private record TextKey(String text, @Nullable String sessionKeyspaceName) {}
 
     private final StatementCompiler compiler;
@@ -39,6 +42,9 @@ public final class StatementCache {
     private final Cache<UUID, CompiledStatement> largeStatements;
 
     private final Cache<TextKey, CompiledStatement> simpleStatements;
+
+    /** Spares each execution a second lookup until a statement above {@link #MAX_INLINE_TEXT_LENGTH} is prepared. */
+    private volatile boolean hasLongStatement;
 
     public StatementCache(StatementCompiler compiler, long capacityBytes) {
         this.compiler = compiler;
@@ -83,6 +89,9 @@ public final class StatementCache {
                     sizeBytes,
                     LARGE_CAPACITY_FACTOR * capacityBytes);
         }
+        if (text.length() > MAX_INLINE_TEXT_LENGTH) {
+            hasLongStatement = true;
+        }
         boolean isLarge = sizeBytes > capacityBytes / MIN_ENTRY_COUNT;
         UUID key = statement.id().key();
         (isLarge ? largeStatements : preparedStatements).put(key, statement);
@@ -105,6 +114,16 @@ public final class StatementCache {
         }
         CompiledStatement recompiled = recompile(statement);
         return recompiled.id().key().equals(key) ? recompiled : null;
+    }
+
+    /** Returns the length of the text that {@link #findPrepared} would compile, or 0 unless that exceeds {@link #MAX_INLINE_TEXT_LENGTH}. */
+    public int getOutdatedTextLength(UUID key) {
+        CompiledStatement statement = hasLongStatement ? findCached(key) : null;
+        return statement != null
+                        && statement.schemaEpoch() != compiler.getSchemaEpoch()
+                        && statement.text().length() > MAX_INLINE_TEXT_LENGTH
+                ? statement.text().length()
+                : 0;
     }
 
     /** Returns whether a statement was prepared under key, by any schema. */

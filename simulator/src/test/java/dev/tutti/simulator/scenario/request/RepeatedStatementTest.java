@@ -10,6 +10,7 @@ import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.statement.CqlClient;
 import dev.tutti.simulator.statement.CqlResponse;
 import dev.tutti.simulator.statement.FrontEnds;
+import dev.tutti.testkit.junit.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A driver's repetition is never applied, and an equal statement of another thread or process always is. */
+/** A driver's repetition is not applied, but an equal statement of another thread or process is. */
 class RepeatedStatementTest extends CounterScenario {
     private static final String PYTHON = "DataStax Python Driver";
     private static final String INCREMENT = formatIncrement(1);
@@ -106,6 +107,18 @@ class RepeatedStatementTest extends CounterScenario {
         requireSuspectedRepeat(second, PYTHON, INCREMENT);
 
         assertThat(readConverged()).containsExactly(1);
+    }
+
+    @Test
+    @ExpectedFailure("total after one increment")
+    void appliesNoRepetitionAfterBreakThatOnlyClientNotices() {
+        CqlClient client = connect(first, PYTHON);
+        assertThat(call(client, INCREMENT).message()).isEmpty();
+        client.breakConnection(Duration.ofMinutes(1).toNanos());
+
+        var _ = call(connect(second, PYTHON), INCREMENT);
+
+        assertThat(readConverged()).as("total after one increment").containsExactly(1);
     }
 
     @Test
