@@ -12,6 +12,7 @@ import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.counter.CounterStatistics;
 import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.simulator.statement.CqlClient;
 import dev.tutti.simulator.statement.CqlResponse;
 import dev.tutti.simulator.statement.FrontEnds;
 import java.time.Duration;
@@ -194,9 +195,10 @@ class CounterScenarioTest extends CounterScenario {
         long timestamp = scenario.getTimestamp();
 
         for (SimulatedNode node : scenario.cluster.getNodes()) {
-            scenario.simulation.await(frontEnds
-                    .connect(node, 0, FrontEnds.ADMINISTRATOR)
-                    .execute(QUORUM, "UPDATE music.queues SET tracks = tracks + [1, 1] WHERE k = 1", timestamp));
+            CqlClient client = frontEnds.connect(node, 0, FrontEnds.ADMINISTRATOR);
+            scenario.simulation.await(
+                    client.execute(QUORUM, "UPDATE music.queues SET tracks = tracks + [1, 1] WHERE k = 1", timestamp));
+            client.breakConnection(0);
         }
 
         assertThat(execute(first, ALL, "SELECT tracks FROM music.queues WHERE k = 1"))
