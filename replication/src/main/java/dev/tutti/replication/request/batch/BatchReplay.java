@@ -91,24 +91,25 @@ final class BatchReplay extends BatchExecution {
     private void startAtAnyAge() {
         for (int index = progress.writtenCount; index < minTimestamps.length; index++) {
             int tableId = entry.mutations().get(index).key().tableId();
-            purgedIndexes.set(
-                    index,
-                    minTimestamps[index]
-                            <= coordinator
-                                    .context
-                                    .shard
-                                    .convergence()
-                                    .getPurgeRules()
-                                    .getReplayFloor(tableId));
+            purgedIndexes.set(index, minTimestamps[index] <= getReplayFloor(tableId));
         }
         if (!purgedIndexes.isEmpty() && state != BatchState.STARTED) {
             // Perhaps only a minority had the entry, and nothing was sent.
             abandon();
-        } else if (state == BatchState.OPEN && !progress.isEntryRewritten) {
+        } else if (state == BatchState.OPEN && !progress.isEntryRewritten && canRewriteEntry()) {
             lease.runWithLease(this::rewriteEntry, this::fail);
         } else {
             writeMutations(true);
         }
+    }
+
+    /** After a fault outside the fault model, the batch log may have purged past the entry while its tables have not. */
+    private boolean canRewriteEntry() {
+        return entry.logKeys().stream().allMatch(key -> entryTimestamp > getReplayFloor(key.tableId()));
+    }
+
+    private long getReplayFloor(int tableId) {
+        return coordinator.context.shard.convergence().getPurgeRules().getReplayFloor(tableId);
     }
 
     /** Gives each keyspace its copy, and postpones the other replicas' replays. The timestamp stays, so a deletion wins. */

@@ -6,7 +6,9 @@ import static dev.tutti.simulator.scenario.batch.BatchScenario.SECOND_TABLE;
 import static dev.tutti.simulator.scenario.batch.BatchScenario.formatBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.cluster.metadata.InternalTable;
 import dev.tutti.simulator.batch.BatchWorkload;
+import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.testkit.simulation.SimulatedNetwork.Message;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -113,6 +115,23 @@ class BatchPurgeTest {
         batches.scenario.converge();
 
         requireOnlyTheDeletedRowMissing();
+    }
+
+    @Test
+    void finishesABatchWhoseLogHasPurgedPastItsEntry() {
+        batches.interruptBatch(QUORUM, BATCH, SECOND_TABLE);
+        int logTableId =
+                InternalTable.BATCH_LOG.getTableId(batches.cluster.getKeyspace().id());
+
+        batches.cluster
+                .listNodes(SimulatedNode::isServing)
+                .forEach(node -> node.getDataNode()
+                        .getShard(0)
+                        .convergence()
+                        .getPurgeRules()
+                        .raiseReplayFloor(logTableId, batches.scenario.getTimestamp()));
+
+        batches.requireFinishedBatch();
     }
 
     @Test
