@@ -277,6 +277,7 @@
 - [An old disk served alone a range that had gained replicas](bugs/disk-proofs/old-disk-from-factor-one.md)
 - [An image that was restored with its marker served while its peers started](bugs/disk-proofs/old-disk-with-marker.md)
 - [A rebuild discarded the only intact copy of a range](bugs/disk-proofs/rebuild-discards-intact-copy.md)
+- [Restarts beside another fault end QUORUM](bugs/disk-proofs/restarts-beside-faults.md)
 - [A node that returned to its former machine served stale reads](bugs/disk-proofs/return-to-old-address-stale-reads.md)
 - [An old disk answered for a keyspace that was newer than its copy](bugs/disk-proofs/rollback-forgotten-for-later-keyspace.md)
 - [Swapped addresses made intact disks look rolled back](bugs/disk-proofs/swapped-address-false-rollback.md)
@@ -414,6 +415,7 @@
 - [A failed read repair blamed a restart](bugs/replication/read-repair-failure-unnamed.md)
 - [Read repairs used up a full replica's reserve, and it stayed full](bugs/replication/read-repair-takes-reserve.md)
 - [A write that had been read was reported as refused](bugs/replication/refused-write-was-visible.md)
+- [The return of a rack overloads the cluster](bugs/replication/return-overloads-cluster.md)
 - [Slow repair with many keyspaces did not repeat](bugs/replication/slow-repair-many-keyspaces.md)
 - [A partition stayed unreadable after its range tombstones were repaired](bugs/replication/stale-watermark-refuses-reads.md)
 - [Unavailable reported enough live replicas during a move](bugs/replication/unavailable-counts-during-move.md)
