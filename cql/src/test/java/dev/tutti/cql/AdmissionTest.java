@@ -129,6 +129,21 @@ class AdmissionTest {
     }
 
     @Test
+    void startsWaitingRequestsOfControlConnectionThatDoesNotRead() {
+        TestClient control = node.connect();
+        for (int index = 0; index < 2 * LIMIT; index++) {
+            sendWrites(node.connect(), 2);
+        }
+        control.send(control.encode(0, new Query("SELECT * FROM system.local")));
+        var _ = control.stall();
+        assertThat(control.getConnection().getInFlightCount()).isOne();
+
+        node.simulation.runFor(Duration.ofMillis(200));
+
+        assertThat(control.getConnection().getInFlightCount()).isZero();
+    }
+
+    @Test
     void refusesNoRequestOfOneSlowSessionWhileTheLimitIsLow() {
         var defaultNode = new TestNode();
         TestClient slowClient = defaultNode.connect();

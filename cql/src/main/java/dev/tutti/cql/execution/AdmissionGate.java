@@ -26,9 +26,6 @@ public final class AdmissionGate {
     /** The stock Java driver's limit for a connection, so that a single session is not refused for its own backlog. */
     private static final int MAX_SMALL_BACKLOG_COUNT = 1024;
 
-    /** A driver refreshes its schema with fewer requests. */
-    private static final int MAX_CONTROL_REQUEST_COUNT = 16;
-
     private static final long EXPIRY_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     /** An iteration starts requests for this long. Then messages from other nodes, and the running requests, get the loop. */
@@ -222,9 +219,7 @@ public final class AdmissionGate {
     }
 
     private long getTimeoutNanos(SlotPool.Account account) {
-        boolean isControlRequest = account.session.getCost().getClassIndex() == 0
-                && account.getRequestCount() <= MAX_CONTROL_REQUEST_COUNT;
-        return isControlRequest || isBacklogSmall(account.pool) ? LONG_TIMEOUT_NANOS : TIMEOUT_NANOS;
+        return account.hasControlRequests() || isBacklogSmall(account.pool) ? LONG_TIMEOUT_NANOS : TIMEOUT_NANOS;
     }
 
     private long getNowNanos() {

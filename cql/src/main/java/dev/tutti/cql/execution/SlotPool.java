@@ -41,6 +41,17 @@ final class SlotPool {
         int getRequestCount() {
             return runningCount + requests.size();
         }
+
+        /** Returns whether the requests may be those with which a driver's control connection refreshes its schema. */
+        boolean hasControlRequests() {
+            return session.getCost().getClassIndex() == 0 && getRequestCount() <= MAX_CONTROL_REQUEST_COUNT;
+        }
+
+        /** The rest of a refresh does not wait until the client has read its one large response. */
+        private boolean acceptsResponses() {
+            return hasControlRequests()
+                    || session.getResponses().waitUntilWritable().isDone();
+        }
     }
 
     private static final class CostClass {
@@ -64,6 +75,8 @@ final class SlotPool {
             return slotCount >= maxSlotCount;
         }
     }
+
+    private static final int MAX_CONTROL_REQUEST_COUNT = 16;
 
     /** Bounds what a class gains or loses from the time when it did not compete. */
     private static final long MAX_LEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -335,11 +348,7 @@ final class SlotPool {
         for (int count = costClass.turns.size(); count > 0; count--) {
             Account account = costClass.turns.remove();
             if (account.session.isClosed()
-                    || ((hasSlot || isBelowEqualShare(account, costClass))
-                            && account.session
-                                    .getResponses()
-                                    .waitUntilWritable()
-                                    .isDone())) {
+                    || ((hasSlot || isBelowEqualShare(account, costClass)) && account.acceptsResponses())) {
                 leaveTurns(account);
                 return account;
             }
