@@ -99,8 +99,8 @@ final class BlockCodec {
         return new ByteReader(content.array(), 0, content.length());
     }
 
-    private static void decodeVerified(
-            byte[] array, int start, int blockLength, Compression compression, ByteWriter content) {
+    /** Like {@link #decode}, for a block that has passed {@link #verify}. */
+    static void decodeVerified(byte[] array, int start, int blockLength, Compression compression, ByteWriter content) {
         int length = getContentLength(array, start);
         int storedLength = blockLength - HEADER_BYTES;
         if (length < storedLength || length > (long) storedLength * compression.getMaxRatio()) {
@@ -122,7 +122,7 @@ final class BlockCodec {
         }
     }
 
-    /** The length is not verified before {@link #decode}. */
+    /** The length is not verified before {@link #verify}. */
     static int getContentLength(byte[] array, int start) {
         return Bytes.getInt(array, start + Integer.BYTES);
     }

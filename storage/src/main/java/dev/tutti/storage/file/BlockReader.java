@@ -236,17 +236,12 @@ final class BlockReader {
 
     private boolean tryDecode(SortedFile file, BlockIndex index, int entry, int start, ByteWriter target) {
         int length = index.getBlockLength(entry);
+        // A corrupt content length must be reported as damage, not wait for that much memory.
+        BlockCodec.verify(stored.array(), start, length, file.getChecksumSeed(), index.getBlockOffset(entry));
         if (!admitBlock(getContentLength(start, length))) {
             return false;
         }
-        BlockCodec.decode(
-                stored.array(),
-                start,
-                length,
-                file.getCompression(),
-                file.getChecksumSeed(),
-                index.getBlockOffset(entry),
-                target);
+        BlockCodec.decodeVerified(stored.array(), start, length, file.getCompression(), target);
         return true;
     }
 

@@ -20,8 +20,11 @@ import org.jspecify.annotations.Nullable;
  * block it keeps a copy without the {@link DetachedValue}, and only the last such block stays in memory. Not thread-safe.
  */
 public final class MergeMemory {
-    /** The shares add up to this many fragments, or 8 MiB. */
+    /** The shares add up to this many fragments, which is 8 MiB with the default block size. */
     private static final int FRAGMENT_COUNT = 512;
+
+    /** Fragments grow with the block size, up to 4 MiB. */
+    private static final int MAX_TOTAL_BYTES = 64 << 20;
 
     /** The last large block, the one that it is compared with, the merged row, and the consumer's copy. */
     private static final int COPIES_OF_LARGEST_ENTRY = 4;
@@ -32,8 +35,12 @@ public final class MergeMemory {
     private @Nullable ByteReader lastContent;
 
     public MergeMemory(int minFragmentBytes, int readerCount) {
-        totalBytes = FRAGMENT_COUNT * minFragmentBytes;
+        totalBytes = computeTotalBytes(minFragmentBytes);
         reset(readerCount);
+    }
+
+    private static int computeTotalBytes(int minFragmentBytes) {
+        return (int) Math.min(MAX_TOTAL_BYTES, (long) FRAGMENT_COUNT * minFragmentBytes);
     }
 
     /** Releases the last large block, and divides the memory among readerCount readers. */
@@ -44,7 +51,7 @@ public final class MergeMemory {
 
     /** Estimates the heap of a merge and its consumer. Each reader holds a block as stored and as decompressed. */
     public static long estimateBytes(int minFragmentBytes, long summedBlockBytes, long maxEntryBytes) {
-        return 2 * Math.min(summedBlockBytes, (long) FRAGMENT_COUNT * minFragmentBytes)
+        return 2 * Math.min(summedBlockBytes, computeTotalBytes(minFragmentBytes))
                 + COPIES_OF_LARGEST_ENTRY * maxEntryBytes;
     }
 

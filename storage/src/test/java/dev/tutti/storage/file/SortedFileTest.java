@@ -14,6 +14,7 @@ import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.RowKeys;
 import dev.tutti.core.data.RowListWriter;
 import dev.tutti.core.data.RowSlice;
+import dev.tutti.core.memory.ReadAllowance;
 import dev.tutti.core.runtime.FileHandle;
 import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.storage.ScanRequest;
@@ -163,12 +164,7 @@ class SortedFileTest {
         byte[] content = machine.getDisk().readFile(path);
         for (int offset = 0; offset < file.getSizeBytes(); offset++) {
             machine.getDisk().flipBit(path, offset);
-            assertThatThrownBy(
-                            () -> scanFile(
-                                    describeFile(SortedFile.open(store, file.getId(), file.getSizeBytes(), 0)),
-                                    ScanRequest.ALL_HLC_TIMES),
-                            "offset=%d",
-                            offset)
+            assertThatThrownBy(() -> scanWithoutReservation(file), "offset=%d", offset)
                     .isInstanceOfAny(MalformedDataException.class, DamagedBlockException.class);
             try (FileHandle handle = fileSystem.open(path, FileSystem.Mode.WRITE)) {
                 handle.write(offset, content, offset, 1);
@@ -176,6 +172,22 @@ class SortedFileTest {
             }
         }
         assertThat(scanFile(describeFile(file), ScanRequest.ALL_HLC_TIMES)).hasSameSizeAs(partitions);
+    }
+
+    /** Opens the file again. A corrupt length must not make the scan ask for memory. */
+    private void scanWithoutReservation(SortedFile file) throws IOException {
+        LiveFile source = describeFile(SortedFile.open(store, file.getId(), file.getSizeBytes(), 0));
+        var _ = ReadAllowance.callWithin(0, () -> scanFile(source, ScanRequest.ALL_HLC_TIMES));
+    }
+
+    @Test
+    void givesEachReaderRoomForBlockOfLargestSize() {
+        int blockBytes = 1 << 20;
+        int minFragmentBytes = 4 * blockBytes;
+
+        assertThat(new MergeMemory(minFragmentBytes, 16).exceedsShare(2 * blockBytes))
+                .isFalse();
+        assertThat(MergeMemory.estimateBytes(minFragmentBytes, 1L << 31, 0)).isLessThan(256 << 20);
     }
 
     /** Adds the three partitions and 45 rows of each listener of the zolt workload, written at any time of a year. */
