@@ -33,6 +33,15 @@ deleting elements or the row, work at any size: a map of 150 MiB was replaced wi
 **Failed attempt.** A build with messages of 256 MiB and without the limits on results read that map at 70 and 100 MiB, in 2.4 to 3.6 s, and timed out at 150 MiB. It only moves the limit,
 lets one read exceed the memory budget, and sends frames that b18cc03 refuses. A fix needs reads of a collection in parts, which CQL here lacks.
 
+**Why no check of writes can keep this limit.** Let a read accept a row of up to L bytes, and let a client be allowed to write such a row. Cut two replicas apart, and let a client on each side add
+different elements of 0.6 L at ONE. Neither side can tell that from a run in which the other client does not exist, so both must acknowledge. The merged row has 1.2 L, and dropping elements would lose
+acknowledged writes. QUORUM does not help: of three clients that each reach a different pair of three replicas with 0.5 L, no replica sees more than L, and the row has 1.5 L.
+Reads cannot follow the growth either. CQL returns a row in one frame of at most 256 MiB, and pages only between rows.
+
+So the only fix is a gap between two limits. If each replica admits at most L / N bytes of a row from clients, N replicas cannot exceed L. With three replicas, that refuses rows above 21 MiB, or
+11 MiB on a small heap, which is less than one write may have today. Every write would also need the row's merged size, which is a read of all its layers. It was rejected without a build: it breaks rows that work today,
+and makes plain writes read from the disk, to replace an error on a read that loses nothing.
+
 **Test.** `ManyRangeTombstonesTest.readsRowsUnderMoreRangeTombstonesThanItMayKeep`, `readsRowsUnderNestedRangeTombstonesThatReplicasMayLack` and `readsKeyUnderManyUnrepairedRangeTombstones`.
 
 Two related leads did not reproduce. A scan over 90,000 range tombstones, once seen to take 13 s, takes under 1 s since listings stop at a large header. If only some
