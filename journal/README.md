@@ -504,6 +504,8 @@
 - [After two changes of the shard count, a node refused writes indefinitely](bugs/storage/resharded-layers-never-merge.md)
 - [A start with another `shards` failed on a leftover file](bugs/storage/resharding-leftover-file.md)
 - [Root indexes with keys just under 512 bytes exhausted the heap](bugs/storage/root-indexes-exhaust-heap.md)
+- [A scan could keep more of a flushed memtable than it had reserved](bugs/storage/scan-retains-unreserved-memory.md)
+- [Two sizes of blocks were used unchecked](bugs/storage/unchecked-block-sizes.md)
 
 ## bugs/tools
 

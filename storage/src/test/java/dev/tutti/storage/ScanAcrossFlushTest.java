@@ -63,6 +63,27 @@ class ScanAcrossFlushTest {
         assertThat(EngineFixture.drainScanner(scanner)).hasSize(PARTITION_COUNT - 1);
     }
 
+    /** A discard of all rows deletes the flushed file at once. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void releasesRangeThatHasGrownSinceTheReservation(boolean isDiscarded) throws StorageException {
+        List<PartitionKey> rangeKeys = keys.stream()
+                .filter(key -> Tokens.getRange(key.token(), EngineFixture.RANGE_COUNT) == 0)
+                .toList();
+        int valueBytes = 2 << 20;
+        PartitionScanner scanner = fixture.engine.openScanner(ALL_ATOMS);
+        rangeKeys.forEach(key -> fixture.write(createInsert(key, 0, 10, new byte[valueBytes])));
+        scanner.nextPartition();
+        long initialHeapBytes = measureLiveHeapBytes();
+
+        fixture.await(isDiscarded ? fixture.engine.discard(null, ALL_RANGES, 10) : fixture.engine.flush());
+
+        assertThat(initialHeapBytes - measureLiveHeapBytes())
+                .as("released bytes")
+                .isGreaterThan((long) rangeKeys.size() * valueBytes / 2);
+        assertThat(EngineFixture.drainScanner(scanner)).hasSize(rangeKeys.size() - 1);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 77, PARTITION_COUNT})
     void returnsSameRowsAfterFlushCompactionAndDiscard(int passedCount) throws StorageException {

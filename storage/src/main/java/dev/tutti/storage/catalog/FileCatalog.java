@@ -106,10 +106,13 @@ public final class FileCatalog {
 
     public void unpin(List<LiveFile> pinnedFiles) {
         for (LiveFile source : pinnedFiles) {
-            FileUse use = getUse(source.file().getId());
-            use.userCount--;
-            closeIfUnused(use);
+            releaseUse(getUse(source.file().getId()));
         }
+    }
+
+    private void releaseUse(FileUse use) {
+        use.userCount--;
+        closeIfUnused(use);
     }
 
     private void closeIfUnused(FileUse use) {
@@ -185,7 +188,7 @@ public final class FileCatalog {
      * of which nothing is visible any more. A failure stops the engine.
      *
      * @param addedFiles the files that change adds, which the catalog then owns
-     * @param onCommit runs in the task that replaces the view
+     * @param onCommit runs in the task that replaces the view, and may pin any of addedFiles
      */
     public CompletableFuture<Void> edit(
             List<SortedFile> addedFiles, UnaryOperator<Manifest> change, Runnable onCommit) {
@@ -223,8 +226,11 @@ public final class FileCatalog {
                         edits.forEach(edit -> edit.result().completeExceptionally(Futures.unwrap(failure)));
                         return;
                     }
+                    // These stay open for onCommit, even if a discard in the same write has hidden them.
+                    addedUses.forEach(use -> use.userCount++);
                     install(newManifest, addedUses);
                     edits.forEach(edit -> edit.onCommit().run());
+                    addedUses.forEach(this::releaseUse);
                     edits.forEach(edit -> edit.result().complete(null));
                 })
                 .thenRun(() -> {});
@@ -274,7 +280,6 @@ public final class FileCatalog {
         manifest = newManifest;
         generationListener.run();
         replaceFiles();
-        addedUses.forEach(this::closeIfUnused);
         obsoleteIds.forEach(
                 fileId -> tasks.runCleanup(() -> manifestFile.fileSystem().deleteGradually(store.getPath(fileId))));
     }

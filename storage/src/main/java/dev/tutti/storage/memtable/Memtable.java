@@ -176,7 +176,7 @@ public final class Memtable {
     }
 
     /**
-     * Returns the size of the largest selected range, or 0 if it is below minBytes. A scan retains one range after the
+     * Returns the size of the largest selected range, or 0 if it is below minBytes. A scan retains one partition after the
      * flush. Call it on the loop.
      */
     public long findMaxRangeBytes(KeySelection selection, long minBytes) {

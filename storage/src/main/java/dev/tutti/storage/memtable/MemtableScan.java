@@ -27,8 +27,8 @@ public final class MemtableScan implements PartitionIterator {
     /** For each table, the ranges in which it has partitions that are not sorted yet. */
     private @Nullable NavigableMap<Integer, BitSet> pendingRanges;
 
-    /** In descending order. */
-    private final List<Entry> sortedEntries = new ArrayList<>();
+    /** The rest of the current range, in descending order. {@link #releaseMemtable} replaces the list. */
+    private volatile List<Entry> sortedEntries = List.of();
 
     private @Nullable MemtablePartition partition;
     private @Nullable RowChunks chunks;
@@ -42,19 +42,22 @@ public final class MemtableScan implements PartitionIterator {
         return memtable.equals(retainedMemtable);
     }
 
-    /** Ends the scan early, after the partitions that it has sorted. May be called during a move on another thread. */
+    /** Ends the scan early, after its current partition. May be called during a move on another thread. */
     public void releaseMemtable() {
         retainedMemtable = null;
+        sortedEntries = List.of();
     }
 
     @Override
     public @Nullable PartitionKey nextPartition() {
-        while (sortedEntries.isEmpty()) {
+        List<Entry> entries = sortedEntries;
+        while (entries.isEmpty()) {
             if (!sortNextRange()) {
                 return null;
             }
+            entries = sortedEntries;
         }
-        Entry entry = sortedEntries.removeLast();
+        Entry entry = entries.removeLast();
         partition = entry.partition();
         chunks = partition.openChunks();
         chunks.seekChunk(Bytes.EMPTY, 0, row);
@@ -91,13 +94,15 @@ public final class MemtableScan implements PartitionIterator {
         if (table == null) {
             return true;
         }
+        var entries = new ArrayList<Entry>();
         table.forEachPartition(tableId, selection, candidate -> {
             PartitionKey key = candidate.copyKey(tableId);
             if (selection.includes(key)) {
-                sortedEntries.add(new Entry(key, candidate));
+                entries.add(new Entry(key, candidate));
             }
         });
-        sortedEntries.sort((first, second) -> second.key().compareTo(first.key()));
+        entries.sort((first, second) -> second.key().compareTo(first.key()));
+        sortedEntries = entries;
         return true;
     }
 

@@ -69,9 +69,9 @@ public final class ScanService {
         return scanner;
     }
 
-    /** Lets the open scanners release a memtable whose flush has just been committed, unless a discard has deleted one of its files. */
+    /** Lets the open scanners release a memtable whose flush has just been committed. */
     public void replaceMemtable(Memtable memtable, List<SortedFile> files) {
-        if (scansById.isEmpty() || !files.stream().allMatch(file -> catalog.isLive(file.getId()))) {
+        if (scansById.isEmpty()) {
             return;
         }
         // A later discard must not apply: it would hide tombstones, but not their rows in a scanner's older files.

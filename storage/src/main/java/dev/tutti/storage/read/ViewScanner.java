@@ -30,7 +30,7 @@ final class ViewScanner implements PartitionScanner {
     /** After a memtable's flush, the scanner holds a block of its files, as stored and as decompressed. That counts from this size on. */
     private static final int MIN_LARGE_VALUE_BYTES = 1 << 20;
 
-    /** Until its next partition, it holds the memtable's current range instead. That counts from this size on. */
+    /** Until its next partition, it holds the memtable's current one instead, which its range bounds. That counts from this size on. */
     private static final int MIN_LARGE_RANGE_BYTES = 4 << 20;
 
     private final KeySelection selection;
