@@ -48,6 +48,12 @@ so it holds only its body. Statements that started before the mark move too, onc
 A connection's limit of 512 was at first per pool. In the simulator a second pool appeared, for the slow node together with a briefly overloaded one, and the connection reached 1,111 requests.
 The limit now covers all pools.
 
+## Cost
+
+`RequestPathBenchmark` shows about 64 bytes more per statement, for the fields of `SlotHolder`. Its times varied too much on a busy machine to show a difference.
+`zolt` at saturation, with three nodes on two processors that were still compiling, gave 10,152 and 9,874 operations/s before, and 8,696 and 11,764 after.
+Steal was 4% before, and 8% and 0% after, so **the cost in throughput and latency is not yet measured**.
+
 ## What remains
 
 - Scans, and the log entry of a logged batch, are not attributed to a replica. Neither is a replica that is slow only for statements forwarded to it.
