@@ -38,7 +38,7 @@ public record AcceptedDataLoss(String command, String address, String affectedDa
         Instant time = Instant.EPOCH.plus(wallMicros, ChronoUnit.MICROS).truncatedTo(ChronoUnit.SECONDS);
         return "data loss was accepted for " + address + " at " + time + " with `" + command
                 + " --accept-data-loss`. It affects " + affectedData
-                + ". Run `tutti repair --full` and check that data, then run `tutti clear-data-loss`";
+                + ". Run `tutti repair --all --full --wait` and check that data, then run `tutti clear-data-loss`";
     }
 
     private static List<String> listSpans(BitSet ranges) {

@@ -13,6 +13,7 @@ import dev.tutti.replication.convergence.pull.Pull;
 import dev.tutti.replication.convergence.pull.PullResponder;
 import dev.tutti.replication.convergence.pull.PullScheduler;
 import dev.tutti.replication.convergence.pull.RangePull;
+import dev.tutti.replication.convergence.pull.ReplicaMerger;
 import dev.tutti.replication.convergence.purge.PurgeRules;
 import dev.tutti.replication.convergence.recovery.CoverageTracker;
 import dev.tutti.replication.convergence.recovery.Discarder;
@@ -78,6 +79,7 @@ public final class Convergence {
     private final ReadinessTracker readiness;
     private final CoverageTracker coverage;
     private final Auditor auditor;
+    private final ReplicaMerger merger;
     private final ProgressWaiters waiters;
     private final ResponderContext responderContext;
     private final PullResponder pullResponder;
@@ -130,6 +132,7 @@ public final class Convergence {
         readiness = new ReadinessTracker(context, table, store, rollbacks);
         coverage = new CoverageTracker(context, table, eligibility);
         auditor = new Auditor(context, table, pullFactory);
+        merger = new ReplicaMerger(context, table, auditor);
         updater = new ReplicaUpdater(
                 context, table, closedTimestampPublisher, discarder, pulls, readiness, coverage, eligibility, waiters);
         responderContext =
@@ -442,6 +445,7 @@ public final class Convergence {
         discarder.releaseQuarantinedFilesIfNeeded();
         transferProgress.updateBootstraps();
         transferProgress.updateCatchUps(updater.getLag());
+        merger.startMergeIfNeeded();
         if (context.settings().isEnabled()) {
             auditor.startStepIfDue();
         }

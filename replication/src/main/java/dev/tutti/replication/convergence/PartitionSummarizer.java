@@ -5,6 +5,7 @@ import dev.tutti.core.data.PartitionKey;
 import dev.tutti.replication.convergence.round.ClosedTimestampPublisher;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
 import dev.tutti.replication.convergence.state.RangeReplica;
+import dev.tutti.replication.convergence.state.RebuildMark;
 import dev.tutti.replication.convergence.state.ReplicaLink;
 import dev.tutti.replication.convergence.state.ReplicaTable;
 import java.util.Arrays;
@@ -48,10 +49,11 @@ public final class PartitionSummarizer {
     /** Returns the summary of any partition of the range whose greatest HLC time is maxHlcTime. */
     public PartitionSummary summarizeRange(int keyspaceId, int range, long maxHlcTime) {
         RangeReplica replica = table.getReplica(keyspaceId, range);
-        // An override counts a copy as complete although it may lack rows, which only an audit then restores.
+        // An override counts a copy as complete although it may lack rows, which only a merge then restores.
         if (replica == null
                 || replica.getReplicaSet().isJoint()
                 || replica.getReplicaSet().isLearner(table.getNodeId())
+                || replica.hasMark(RebuildMark.UNMERGED)
                 || context.cluster().hasAcceptedDataLoss()) {
             return PartitionSummary.UNKNOWN;
         }

@@ -182,6 +182,11 @@ record StatusReporter(
             reason +=
                     "; this copy is empty, so `tutti trust-disk --accept-data-loss` applies only to the other rebuilding replica";
         }
+        if (ReadinessRules.hasOnlyUnmergedSources(replica)) {
+            reason +=
+                    "; the other replicas may lack rows that this one has, so run `tutti trust-disk --accept-data-loss`"
+                            + " on it to merge them, or replace it to give them up";
+        }
         if (replica.getState() == ReplicaState.UNCONFIRMED
                 && context.storageHealth().isDiskFull()) {
             reason += "; the disk is too full to pull them, so add space or nodes, or " + describeOverride();

@@ -20,10 +20,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 
@@ -33,7 +35,7 @@ import java.util.stream.Gatherers;
  */
 public final class Auditor {
     private static final String CURSOR_KEY = "convergence/audit-cursor";
-    private static final int MAX_BATCH_RANGE_COUNT = 64;
+    static final int MAX_BATCH_RANGE_COUNT = 64;
 
     private final ConvergenceContext context;
     private final ReplicaTable table;
@@ -144,7 +146,8 @@ public final class Auditor {
                 : LocalScan.readRanges(context.transfer(), tableIds, ranges, Purpose.AUDIT);
     }
 
-    private CompletableFuture<Void> auditBatch(List<ReplicaLink> links) {
+    /** @param links ascending by range, of one keyspace and one peer */
+    CompletableFuture<Void> auditBatch(List<ReplicaLink> links) {
         var steps = new ArrayDeque<Supplier<CompletableFuture<?>>>();
         for (TableMetadata definition :
                 context.getMetadata().getStoredTables(links.getFirst().replica.keyspace.keyspaceId)) {
@@ -197,6 +200,13 @@ public final class Auditor {
                 throw new TransferException("the source of the audit has not caught up");
             }
         }
+    }
+
+    /** Runs step for one item after the other, up to the first failure. */
+    <T> CompletableFuture<Void> runForEach(Collection<T> items, Function<T, CompletableFuture<?>> step) {
+        var steps = new ArrayDeque<Supplier<CompletableFuture<?>>>();
+        items.forEach(item -> steps.add(() -> step.apply(item)));
+        return runInOrder(steps);
     }
 
     private CompletableFuture<Void> runInOrder(Queue<Supplier<CompletableFuture<?>>> steps) {

@@ -8,7 +8,9 @@ import dev.tutti.replication.convergence.state.ConvergenceContext;
 import dev.tutti.replication.convergence.state.KeyspaceReplicas;
 import dev.tutti.replication.convergence.state.PeerShard;
 import dev.tutti.replication.convergence.state.RangeReplica;
+import dev.tutti.replication.convergence.state.RebuildMark;
 import dev.tutti.replication.convergence.state.ReplicaLink;
+import dev.tutti.replication.convergence.state.ReplicaState.Phase;
 import dev.tutti.replication.convergence.state.ReplicaState.Step;
 import dev.tutti.replication.convergence.state.ReplicaTable;
 import dev.tutti.replication.convergence.state.SourceFlags;
@@ -272,7 +274,7 @@ public final class PullScheduler {
             return null;
         }
         if (replica.getStep() == Step.SNAPSHOT) {
-            return link.isReportedAs(SourceFlags.WHOLE) ? LaneKind.SNAPSHOT : null;
+            return canTakeSnapshot(replica, link.getReportedFlags()) ? LaneKind.SNAPSHOT : null;
         }
         if (link.getProgressHlcTime() >= closedTimestampPublisher.getLagHlcTime()) {
             return LaneKind.RECENT;
@@ -281,6 +283,12 @@ public final class PullScheduler {
                         && isAwaitingPeerPulls(replica, nowNanos)
                 ? null
                 : LaneKind.BACKLOG;
+    }
+
+    /** A bootstrap waits for a merged source, or the move could end while only a departing replica has some rows. */
+    private static boolean canTakeSnapshot(RangeReplica replica, int sourceFlags) {
+        return SourceFlags.canSupplySnapshot(sourceFlags, replica)
+                && !(replica.getPhase() == Phase.BOOTSTRAPPING && SourceFlags.has(sourceFlags, SourceFlags.UNMERGED));
     }
 
     /**
@@ -366,7 +374,7 @@ public final class PullScheduler {
             LaneKind kind, List<ReplicaLink> links, PullResponse response, @Nullable Long[] localTotals) {
         for (int index = 0; index < links.size(); index++) {
             RangeReplica replica = links.get(index).replica;
-            if (kind == LaneKind.SNAPSHOT && !SourceFlags.has(response.flags()[index], SourceFlags.WHOLE)) {
+            if (kind == LaneKind.SNAPSHOT && !canTakeSnapshot(replica, response.flags()[index])) {
                 throw new TransferException("the source of the snapshot of range=" + replica.range + " is not whole");
             }
             if (replica.total.canCompareFrom(response.hlcTime())) {
@@ -399,6 +407,10 @@ public final class PullScheduler {
                 delayPulls(link.peer);
             } else if (pull.getVersion(index) == link.replica.getReplicaSet().version()) {
                 link.setTotalOffset(response.totals()[index] - localTotal);
+            }
+            if (link.replica.getStep() == Step.SNAPSHOT
+                    && SourceFlags.has(response.flags()[index], SourceFlags.UNMERGED)) {
+                link.replica.setMark(RebuildMark.UNMERGED);
             }
             link.replica.finishPull(response.completeHlcTimes()[index]);
         }

@@ -1,11 +1,13 @@
 package dev.tutti.replication.convergence.recovery;
 
+import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.replication.convergence.Convergence;
 import dev.tutti.replication.convergence.round.ClosedTimestampPublisher;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
 import dev.tutti.replication.convergence.state.KeyspaceReplicas;
 import dev.tutti.replication.convergence.state.RangeReplica;
+import dev.tutti.replication.convergence.state.RebuildMark;
 import dev.tutti.replication.convergence.state.ReplicaState;
 import dev.tutti.replication.convergence.state.ReplicaState.Phase;
 import dev.tutti.replication.convergence.state.ReplicaTable;
@@ -129,7 +131,8 @@ public final class Discarder {
                 && !table.getReplicas().isEmpty()
                 && table.getReplicas().stream()
                         .allMatch(replica -> replica.getLinks().stream()
-                                .anyMatch(link -> link.isReportedAs(SourceFlags.WHOLE) && link.peer.isReachable()))) {
+                                .anyMatch(link -> link.isReportedAs(SourceFlags.WHOLE)
+                                        && SourceVerifier.isCompleteSource(link)))) {
             context.storageHealth().releaseQuarantinedFiles();
         }
     }
@@ -139,10 +142,25 @@ public final class Discarder {
         if (canDiscard(replica)) {
             if (!replica.mayHoldAtoms()) {
                 finishDiscard(replica);
+            } else if (ReadinessRules.hasOnlyUnmergedSources(replica) && mayKeepOldRows(replica)) {
+                replica.skipDiscard();
+                hasUnloggedDiscardEnd = true;
+                table.getChangedReplicas().add(replica);
             } else {
                 candidates.add(replica);
             }
         }
+    }
+
+    /** An old row may be one whose tombstone this disk has lost, and the peers have purged. Only the operator can accept that. */
+    private boolean mayKeepOldRows(RangeReplica replica) {
+        ClusterMetadata metadata = context.getMetadata();
+        return replica.hasMark(RebuildMark.LOSS_ACCEPTED)
+                || (replica.getLinks().stream().allMatch(link -> link.peer.getReportedEpoch() <= metadata.getEpoch())
+                        && metadata.getTables(replica.keyspace.keyspaceId).stream()
+                                .allMatch(definition ->
+                                        definition.gracePolicy().getRefusalHorizonMicros(replica.getDiscardBound())
+                                                == Long.MIN_VALUE));
     }
 
     /**
@@ -215,7 +233,7 @@ public final class Discarder {
     }
 
     /**
-     * The closed timestamp must first cover a whole peer's, or an atom that no round looks for could still be admitted.
+     * The closed timestamp must first cover a source's, or an atom that no round looks for could still be admitted.
      */
     private boolean canDiscard(RangeReplica replica) {
         return replica.isDiscarding()
@@ -223,11 +241,9 @@ public final class Discarder {
                 && !replica.isBusy()
                 && replica.imports.isEmpty()
                 && closedTimestampPublisher.acceptPeerClosedTimestamp(replica.getDiscardBound())
-                && replica.getLinks().stream()
-                        .anyMatch(link -> link.isReportedAs(SourceFlags.WHOLE)
-                                && link.peer.isReachable()
-                                && closedTimestampPublisher.acceptPeerClosedTimestamp(
-                                        link.peer.getReportedClosedTimestamp()));
+                && ReadinessRules.listSnapshotSources(replica).stream()
+                        .anyMatch(link -> closedTimestampPublisher.acceptPeerClosedTimestamp(
+                                link.peer.getReportedClosedTimestamp()));
     }
 
     private void discardOldAtoms(KeyspaceReplicas keyspace, List<RangeReplica> offered) {

@@ -3,14 +3,18 @@ package dev.tutti.replication.convergence.recovery;
 import dev.tutti.cluster.metadata.BootstrapTask;
 import dev.tutti.cluster.metadata.QuorumPolicy;
 import dev.tutti.cluster.metadata.ReplicaSet;
+import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.replication.convergence.state.RangeReplica;
+import dev.tutti.replication.convergence.state.RebuildMark;
 import dev.tutti.replication.convergence.state.ReplicaLink;
 import dev.tutti.replication.convergence.state.ReplicaState.Phase;
 import dev.tutti.replication.convergence.state.ReplicaState.Step;
 import dev.tutti.replication.convergence.state.SourceFlags;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Decides from a replica's links whether it has recovered everything that it must have. */
 public final class ReadinessRules {
@@ -76,6 +80,7 @@ public final class ReadinessRules {
                 && Arrays.stream(task.departingSources())
                         .allMatch(nodeId -> wasPulledAsReadable(replica, nodeId, requiredHlcTime));
         return replica.getStep() == Step.ROUNDS
+                && !replica.hasMark(RebuildMark.UNMERGED)
                 && (hasEnoughSources || hasPulledAllReplicas(replica, task, requiredHlcTime));
     }
 
@@ -109,23 +114,27 @@ public final class ReadinessRules {
                                 .allMatch(link -> wasPulledAsReadable(replica, link.peer.nodeId, requiredHlcTime)));
         return replica.getPhase() == Phase.WHOLE
                 && replica.isInReadableState()
+                && !replica.hasMark(RebuildMark.UNMERGED)
                 && (isSufficient || replica.getCompleteHlcTime() >= requiredHlcTime);
     }
 
     /** Returns whether QUORUM reads fail until the replica is ready, because too few others answer. */
     public static boolean isNeededForQuorum(RangeReplica replica) {
-        if (replica.isInReadableState()) {
-            return false;
-        }
-        int readableCount = 0;
+        return !replica.isInReadableState() && !hasQuorumWithout(replica, null);
+    }
+
+    /** Returns whether a majority of the replicas answers reads, without the one at omittedPeer. */
+    static boolean hasQuorumWithout(RangeReplica replica, @Nullable Endpoint omittedPeer) {
+        int readableCount = replica.isInReadableState() ? 1 : 0;
         for (ReplicaLink link : replica.getLinks()) {
             if (link.peer.isReachable()
+                    && !link.peer.endpoint.equals(omittedPeer)
                     && replica.getReplicaSet().isCurrent(link.peer.nodeId)
                     && link.isReportedAs(SourceFlags.READABLE)) {
                 readableCount++;
             }
         }
-        return !QuorumPolicy.isMajority(readableCount, replica.getReplicaSet().current().length);
+        return QuorumPolicy.isMajority(readableCount, replica.getReplicaSet().current().length);
     }
 
     /**
@@ -139,13 +148,31 @@ public final class ReadinessRules {
                 && replica.getLinks().stream().noneMatch(link -> canAdvanceRebuild(link, requiredHlcTime));
     }
 
-    /** Returns whether an override would make a peer exchange its old rows for the snapshot of this empty copy. */
+    /** Returns whether an override would make this empty copy answer, although a peer has its old rows. */
     public static boolean lacksOldRowsOfPeer(RangeReplica replica) {
         return replica.getPhase() == Phase.REBUILDING
                 && replica.getStep() != Step.ROUNDS
                 && !replica.hasOldRows()
                 && replica.getLinks().stream()
                         .anyMatch(link -> link.isReportedAs(SourceFlags.HAS_OLD_ROWS) && !link.peer.isDeclaredDead());
+    }
+
+    /** Returns whether the replica keeps its old rows, because every peer that could supply a snapshot may lack some. */
+    public static boolean hasOnlyUnmergedSources(RangeReplica replica) {
+        List<ReplicaLink> sources = listSnapshotSources(replica);
+        return replica.hasOldRows()
+                && !sources.isEmpty()
+                && sources.stream().allMatch(ReadinessRules::isReachableUnmerged);
+    }
+
+    static List<ReplicaLink> listSnapshotSources(RangeReplica replica) {
+        return replica.getLinks().stream()
+                .filter(link -> link.canSupplySnapshot() && link.peer.isReachable())
+                .toList();
+    }
+
+    private static boolean isReachableUnmerged(ReplicaLink link) {
+        return link.peer.isReachable() && link.isReportedAs(SourceFlags.UNMERGED);
     }
 
     /** A peer that is unreachable or has not reported on the range counts as a source: it may be a write's only holder. */
@@ -155,7 +182,8 @@ public final class ReadinessRules {
         }
         boolean mayHaveRows = !link.peer.isReachable() || !link.isReportedAs(SourceFlags.NO_SOURCE);
         if (link.replica.getStep() != Step.ROUNDS) {
-            return mayHaveRows;
+            // Old rows are never discarded for an unmerged peer's, and the override leads to their merge.
+            return mayHaveRows && !(link.replica.hasOldRows() && isReachableUnmerged(link));
         }
         return link.getVerifiedHlcTime() < requiredHlcTime && (mayHaveRows || link.isReportedAs(SourceFlags.PULLABLE));
     }

@@ -7,12 +7,14 @@ import dev.tutti.replication.convergence.Convergence;
 import dev.tutti.replication.convergence.UnreadyReplica;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
 import dev.tutti.replication.convergence.state.RangeReplica;
+import dev.tutti.replication.convergence.state.RebuildMark;
 import dev.tutti.replication.convergence.state.ReplicaState;
 import dev.tutti.replication.convergence.state.ReplicaState.Phase;
 import dev.tutti.replication.convergence.state.ReplicaState.Step;
 import dev.tutti.replication.convergence.state.ReplicaTable;
 import dev.tutti.replication.convergence.state.StateStore;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -37,6 +39,9 @@ public final class ReadinessTracker {
     private final Set<RangeReplica> bootstrappedReplicas = new LinkedHashSet<>();
 
     private final List<RebuildEnd> unloggedRebuildEnds = new ArrayList<>();
+
+    /** Those whose proof omits an absent peer, until the log has them. */
+    private final Set<RebuildEnd> pendingRebuildProofs = new HashSet<>();
 
     private boolean isReporting;
     private long rebuiltRangeCount;
@@ -103,7 +108,7 @@ public final class ReadinessTracker {
             } else if (replica.getState() == ReplicaState.REBUILD_ROUNDS
                     && !replica.isRebuildEnding()
                     && isProvenByCountingPeers(replica, requiredHlcTime)) {
-                replica.markProvisional(() -> true);
+                proveRebuild(replica);
             }
         }
         if (needsBootstrap
@@ -111,6 +116,15 @@ public final class ReadinessTracker {
                 && isBootstrapped(replica, requiredHlcTime, lagHlcTime)
                 && !soleReplicas.queueScanIfNeeded(replica)) {
             bootstrappedReplicas.add(replica);
+        }
+    }
+
+    /** The last whole replica may be lost once this one is provisional, so the log must first show that it can replace that. */
+    private void proveRebuild(RangeReplica replica) {
+        var proof = new RebuildEnd(replica, replica.getRebuildCount());
+        if (pendingRebuildProofs.add(proof)) {
+            replica.setMark(RebuildMark.HAS_QUORUM_WRITES);
+            unloggedRebuildEnds.add(proof);
         }
     }
 
@@ -168,11 +182,17 @@ public final class ReadinessTracker {
 
     private void finishRebuild(RebuildEnd end) {
         RangeReplica replica = end.replica();
-        if (replica.isRebuildEnding() && replica.getRebuildCount() == end.rebuildCount() && !replica.isRetired()) {
+        boolean isProvisional = pendingRebuildProofs.remove(end);
+        if (replica.getRebuildCount() != end.rebuildCount() || replica.isRetired()) {
+            return;
+        }
+        if (isProvisional && replica.getState() == ReplicaState.REBUILD_ROUNDS && !replica.isRebuildEnding()) {
+            replica.markProvisional(() -> true);
+        } else if (!isProvisional && replica.isRebuildEnding()) {
             rebuiltRangeCount++;
             replica.markConfirmed(context.getRandom());
-            table.getChangedReplicas().add(replica);
         }
+        table.getChangedReplicas().add(replica);
     }
 
     /** A new epoch may have replaced the links by which a replica was judged bootstrapped. */

@@ -4,6 +4,7 @@ import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.replication.convergence.ReadReadiness;
 import dev.tutti.replication.convergence.state.KeyspaceReplicas;
 import dev.tutti.replication.convergence.state.RangeReplica;
+import dev.tutti.replication.convergence.state.RebuildMark;
 import dev.tutti.replication.convergence.state.ReplicaState;
 import dev.tutti.replication.convergence.state.ReplicaState.Phase;
 import dev.tutti.replication.convergence.state.ReplicaState.Step;
@@ -166,6 +167,12 @@ public record ReplicaEligibility(ReplicaTable table, RollbackDetector rollbacks)
         return replica != null && replica.getPhase() == Phase.REBUILDING;
     }
 
+    /** Returns whether the replica may lack rows below the range watermark; see {@link RebuildMark#UNMERGED}. */
+    public boolean isUnmerged(int keyspaceId, int range) {
+        RangeReplica replica = table.getReplica(keyspaceId, range);
+        return replica != null && replica.hasMark(RebuildMark.UNMERGED);
+    }
+
     /** Returns this shard's replicas of the keyspace. No other range counts for anything. */
     public List<RangeReplica> listReplicas(int keyspaceId) {
         KeyspaceReplicas keyspace = table.getKeyspace(keyspaceId);
@@ -180,7 +187,8 @@ public record ReplicaEligibility(ReplicaTable table, RollbackDetector rollbacks)
         int flags = (phase == Phase.BOOTSTRAPPING || isLearner || replica.getStep() != Step.ROUNDS
                         ? SourceFlags.NO_SOURCE
                         : 0)
-                | (replica.hasOldRows() ? SourceFlags.HAS_OLD_ROWS : 0);
+                | (replica.hasOldRows() ? SourceFlags.HAS_OLD_ROWS : 0)
+                | (replica.hasMark(RebuildMark.UNMERGED) ? SourceFlags.UNMERGED : 0);
         if (!replica.isPullable()) {
             return flags;
         }
@@ -189,6 +197,9 @@ public record ReplicaEligibility(ReplicaTable table, RollbackDetector rollbacks)
                 && (replica.isReady() || replica.getLinks().isCheckedByAllObservers())
                 && !mayHaveLostOnlyEpochApplication(replica)) {
             flags |= SourceFlags.INTACT;
+        }
+        if (phase == Phase.REBUILDING && !isLearner && replica.hasMark(RebuildMark.HAS_QUORUM_WRITES)) {
+            flags |= SourceFlags.HAS_QUORUM_WRITES;
         }
         if (phase == Phase.WHOLE && !isLearner) {
             flags |= SourceFlags.WHOLE;

@@ -5,6 +5,7 @@ import dev.tutti.core.runtime.Futures;
 import dev.tutti.core.runtime.RpcMethod;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
 import dev.tutti.replication.convergence.state.RangeReplica;
+import dev.tutti.replication.convergence.state.RebuildMark;
 import dev.tutti.replication.convergence.state.ReplicaLink;
 import dev.tutti.replication.convergence.state.ReplicaState.Phase;
 import dev.tutti.replication.convergence.state.ReplicaTable;
@@ -23,7 +24,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Has the only source of a rebuild read its blocks before the rebuilding copy discards its own atoms, which may be the last
+ * Has one source of a rebuild read its blocks before the rebuilding copy discards its own atoms, which may be the last
  * intact ones. A source that finds damage stops being whole, and both copies then keep what they have. Confined to the
  * shard's event loop.
  */
@@ -33,7 +34,7 @@ final class SourceVerifier {
 
     private record Verification(long id, CompletableFuture<Void> scan) {}
 
-    /** Returns false while the scan runs. Fails unless all ranges are whole and intact. */
+    /** Returns false while the scan runs. Fails unless all ranges are complete and intact. */
     private static final RpcMethod<VerifyRequest, Boolean> VERIFY =
             new RpcMethod<>("rebuild.verifySource", VerifyRequest.class, Boolean.class);
 
@@ -56,31 +57,24 @@ final class SourceVerifier {
 
     /** Returns whether replica must not discard before {@link #startVerification} has succeeded for it. */
     boolean needsVerification(RangeReplica replica) {
-        return replica.getPhase() == Phase.REBUILDING
-                && !replica.isNewMember()
-                && replica.getLinks().stream()
-                                .filter(SourceVerifier::mayHaveReplica)
-                                .count()
-                        <= 1
-                && replica.getLinks().stream().noneMatch(verifiedLinks::contains);
+        return replica.hasOldRows() && replica.getLinks().stream().noneMatch(verifiedLinks::contains);
     }
 
-    private static boolean mayHaveReplica(ReplicaLink link) {
-        return link.replica.getReplicaSet().isCurrent(link.peer.nodeId)
-                && !link.peer.isDeclaredDead()
-                && !link.isReportedAs(SourceFlags.NO_SOURCE);
+    /** Returns whether the peer is reachable, and lacks no row below the watermark unless it has undetected damage. */
+    static boolean isCompleteSource(ReplicaLink link) {
+        return link.canSupplySnapshot() && link.peer.isReachable() && !link.isReportedAs(SourceFlags.UNMERGED);
     }
 
     /** Starts to verify one batch of the sources that replicas need, unless one is running. */
     void startVerification(Collection<RangeReplica> replicas) {
-        verifiedLinks.removeIf(link -> !link.isCurrent() || !link.replica.isDiscarding());
+        verifiedLinks.removeIf(link -> !link.isCurrent() || !link.replica.isDiscarding() || !isCompleteSource(link));
         if (isRunning) {
             return;
         }
         List<ReplicaLink> sources = replicas.stream()
                 .filter(this::needsVerification)
                 .flatMap(replica -> replica.getLinks().stream())
-                .filter(link -> link.isReportedAs(SourceFlags.WHOLE) && link.peer.isReachable())
+                .filter(SourceVerifier::isCompleteSource)
                 .toList();
         if (!sources.isEmpty()) {
             // A source that keeps failing must not delay the others.
@@ -124,7 +118,7 @@ final class SourceVerifier {
                         && verification.scan().isDone())) {
             verification = new Verification(
                     request.verificationId(),
-                    CompletableFuture.completedFuture(request).thenCompose(this::scanRanges));
+                    CompletableFuture.completedFuture(request).thenCompose(_ -> scanRanges(requester, request)));
             verificationsByRequester.put(requester, verification);
         }
         // The next poll replaces a scan that the requester has abandoned.
@@ -134,20 +128,28 @@ final class SourceVerifier {
         return response;
     }
 
-    private CompletableFuture<Void> scanRanges(VerifyRequest request) {
+    private CompletableFuture<Void> scanRanges(Endpoint requester, VerifyRequest request) {
         requireWholeRanges(request);
         var ranges = new BitSet();
         Arrays.stream(request.ranges()).forEach(ranges::set);
+        boolean isUrgent = ranges.stream()
+                .mapToObj(range -> table.getReplica(request.keyspaceId(), range))
+                .anyMatch(replica -> replica != null && !ReadinessRules.hasQuorumWithout(replica, requester));
         return LocalScan.readRanges(
-                        context.transfer(), context.getTableIds(request.keyspaceId()), ranges, Purpose.RECOVERY)
+                        context.transfer(),
+                        context.getTableIds(request.keyspaceId()),
+                        ranges,
+                        isUrgent ? Purpose.RECOVERY : Purpose.BOOTSTRAP)
                 .thenRun(() -> requireWholeRanges(request));
     }
 
     private void requireWholeRanges(VerifyRequest request) {
         for (int range : request.ranges()) {
             RangeReplica replica = table.getReplica(request.keyspaceId(), range);
-            if (replica == null || replica.getPhase() != Phase.WHOLE) {
-                throw new TransferException("range=" + range + " is not whole");
+            if (replica == null
+                    || replica.hasMark(RebuildMark.UNMERGED)
+                    || (replica.getPhase() != Phase.WHOLE && !replica.hasMark(RebuildMark.HAS_QUORUM_WRITES))) {
+                throw new TransferException("range=" + range + " may lack rows");
             }
         }
     }

@@ -128,7 +128,7 @@ final class Round {
         }
         link.recordReport((int) report.flags()[row], completeHlcTime, report.watermarks()[row]);
         replica.inheritWatermark(link);
-        if (replica.isDiscarding() && !replica.isBusy() && link.isReportedAs(SourceFlags.WHOLE)) {
+        if (replica.isDiscarding() && !replica.isBusy() && link.canSupplySnapshot()) {
             raiseDiscardBound(link);
         }
         if (!replica.keyspace.sums.hasTotalAt(response.hlcTime()) && response.hlcTime() > link.getSyncedHlcTime()) {

@@ -5,6 +5,7 @@ import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.MalformedDataException;
 import java.util.List;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Run-length encodes the differences between consecutive values, so that a column of equal or evenly spaced values
@@ -71,5 +72,10 @@ public final class ColumnCodec {
             }
         }
         return columns;
+    }
+
+    /** Returns the single column in encoded, or rowCount zeros if encoded is null. */
+    static long[] decodeOptionalColumn(byte @Nullable [] encoded, int rowCount) {
+        return encoded == null ? new long[rowCount] : decode(encoded, 1)[0];
     }
 }

@@ -176,6 +176,13 @@ public final class KeyspaceReplicas {
         return selected;
     }
 
+    /** Returns the replicas that have mark, lazily. */
+    public Stream<RangeReplica> streamMarkedReplicas(RebuildMark mark) {
+        return IntStream.range(0, replicas.size())
+                .filter(row -> (columns.get(ReplicaColumns.REBUILD_MARKS, row) & mark.bit) != 0)
+                .mapToObj(replicas::get);
+    }
+
     /** Counts the replicas that are neither {@link RangeReplica#isCovered covered} nor excluded, although a peer is. */
     public int countUncovered(int localNodeId) {
         int count = 0;
@@ -242,16 +249,23 @@ public final class KeyspaceReplicas {
         return ColumnCodec.encode(new long[][] {columns.getColumn(ReplicaColumns.COVERED_EPOCH)});
     }
 
+    /** Returns one value per row of {@link #encodeReplicas}. */
+    byte[] encodeRebuildMarks() {
+        return ColumnCodec.encode(new long[][] {columns.getColumn(ReplicaColumns.REBUILD_MARKS)});
+    }
+
     /** Applies stored state to the replicas that it describes, and marks its other ranges obsolete. */
-    void restoreReplicas(byte[] encodedReplicas, byte @Nullable [] encodedCoveredEpochs, BitSet storedObsoleteRanges) {
-        long[] coveredEpochs = encodedCoveredEpochs == null ? null : ColumnCodec.decode(encodedCoveredEpochs, 1)[0];
-        long[][] stored = ColumnCodec.decode(encodedReplicas, ReplicaColumns.STORED_COLUMN_COUNT);
+    void restoreReplicas(StateStore.KeyspaceState state) {
+        long[][] stored = ColumnCodec.decode(state.replicas(), ReplicaColumns.STORED_COLUMN_COUNT);
+        long[] coveredEpochs = ColumnCodec.decodeOptionalColumn(state.coveredEpochs(), stored[RANGE].length);
+        long[] rebuildMarks = ColumnCodec.decodeOptionalColumn(state.rebuildMarks(), stored[RANGE].length);
+        BitSet storedObsoleteRanges = BitSet.valueOf(state.obsoleteRanges());
         for (int row = 0; row < stored[RANGE].length; row++) {
             int range = (int) stored[RANGE][row];
             RangeReplica replica = getReplica(range);
             if (replica != null && replica.getAdmissionEpoch() == stored[ADMISSION_EPOCH][row]) {
-                replica.restore(stored, row);
-                replica.markCovered(coveredEpochs == null ? 0 : coveredEpochs[row]);
+                replica.restore(stored, row, rebuildMarks[row]);
+                replica.markCovered(coveredEpochs[row]);
             } else {
                 storedObsoleteRanges.set(range);
             }

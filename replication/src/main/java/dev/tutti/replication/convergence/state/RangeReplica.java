@@ -124,11 +124,23 @@ public final class RangeReplica {
         columns.set(COMPLETE_HLC_TIME, row, NO_WATERMARK);
         columns.set(DURABLE_COMPLETE_HLC_TIME, row, NO_WATERMARK);
         columns.set(COVERED_EPOCH, row, 0);
+        clearMark(RebuildMark.HAS_QUORUM_WRITES);
         total.distrustWrites();
         transitionTo(ReplicaState.REBUILD_DISCARDING);
     }
 
     public void finishDiscard() {
+        finishMerge();
+        startSnapshot();
+    }
+
+    /** Ends the discard step with the old rows in place. The snapshot is added to them. */
+    public void skipDiscard() {
+        setMark(RebuildMark.UNMERGED);
+        startSnapshot();
+    }
+
+    private void startSnapshot() {
         columns.set(IS_NEW_MEMBER, row, 0);
         transitionTo(
                 getPhase() == Phase.BOOTSTRAPPING ? ReplicaState.BOOTSTRAP_SNAPSHOT : ReplicaState.REBUILD_SNAPSHOT);
@@ -176,6 +188,10 @@ public final class RangeReplica {
     /** The operator's override: the copy counts as having whatever any replica is known to have had. */
     public void overrideReadiness(RandomGenerator random) {
         boolean wasWhole = getPhase() == Phase.WHOLE;
+        if (getStep() != Step.ROUNDS) {
+            setMark(RebuildMark.UNMERGED);
+            setMark(RebuildMark.LOSS_ACCEPTED);
+        }
         columns.set(IS_NEW_MEMBER, row, 0);
         makeReady(random);
         if (!wasWhole) {
@@ -189,11 +205,31 @@ public final class RangeReplica {
             // The rebuild may have recovered atoms that the replica once admitted and that only some peers had pulled.
             invalidatePeerProgress(random);
         }
+        clearMark(RebuildMark.HAS_QUORUM_WRITES);
         transitionTo(ReplicaState.READY);
     }
 
+    /** Records that no peer has a row below completeHlcTime that the copy lacks. */
+    public void finishMerge() {
+        clearMark(RebuildMark.UNMERGED);
+        clearMark(RebuildMark.LOSS_ACCEPTED);
+    }
+
+    public boolean hasMark(RebuildMark mark) {
+        return (columns.get(ReplicaColumns.REBUILD_MARKS, row) & mark.bit) != 0;
+    }
+
+    public void setMark(RebuildMark mark) {
+        columns.set(ReplicaColumns.REBUILD_MARKS, row, columns.get(ReplicaColumns.REBUILD_MARKS, row) | mark.bit);
+    }
+
+    private void clearMark(RebuildMark mark) {
+        columns.set(ReplicaColumns.REBUILD_MARKS, row, columns.get(ReplicaColumns.REBUILD_MARKS, row) & ~mark.bit);
+    }
+
     /** Replaces the admission's state with that in a row of stored columns, before the replica is used. */
-    void restore(long[][] stored, int storedRow) {
+    void restore(long[][] stored, int storedRow, long rebuildMarks) {
+        columns.set(ReplicaColumns.REBUILD_MARKS, row, rebuildMarks);
         for (int column : new int[] {IS_NEW_MEMBER, DISCARD_BOUND, COMPLETE_HLC_TIME, WATERMARK}) {
             columns.set(column, row, stored[column][storedRow]);
         }

@@ -32,7 +32,10 @@ final class ReplicaColumns {
     /** The exclusion epoch for which the copy is covered, or 0. It is stored apart from the first columns. */
     static final int COVERED_EPOCH = 13;
 
-    private static final int COLUMN_COUNT = 14;
+    /** The bits of {@link RebuildMark}. They are stored apart from the first columns. */
+    static final int REBUILD_MARKS = 14;
+
+    private static final int COLUMN_COUNT = 15;
 
     private final long[][] values;
 

@@ -286,6 +286,15 @@ public final class ReplicaLink {
         return SourceFlags.has(reportedFlags, flag);
     }
 
+    public int getReportedFlags() {
+        return reportedFlags;
+    }
+
+    /** See {@link SourceFlags#canSupplySnapshot}. */
+    public boolean canSupplySnapshot() {
+        return SourceFlags.canSupplySnapshot(reportedFlags, replica);
+    }
+
     public long getReportedCompleteHlcTime() {
         return reportedCompleteHlcTime;
     }

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Builds the stored records of one new shard from those of all old shards, when the shard count changes. */
@@ -57,13 +58,29 @@ public final class ReshardedState {
         var obsoleteRanges = new BitSet();
         keyspaces.forEach(keyspace -> obsoleteRanges.or(BitSet.valueOf(keyspace.obsoleteRanges())));
         obsoleteRanges.and(ranges);
-        Stream<long[]> rows = keyspaces.stream()
-                .flatMap(keyspace -> decodeRows(keyspace.replicas(), ReplicaColumns.STORED_COLUMN_COUNT))
-                .filter(row -> ranges.get((int) row[ReplicaColumns.RANGE]));
+        int markColumn = ReplicaColumns.STORED_COLUMN_COUNT;
+        List<long[]> rows = keyspaces.stream()
+                .flatMap(ReshardedState::decodeRowsWithMarks)
+                .filter(row -> ranges.get((int) row[ReplicaColumns.RANGE]))
+                .sorted(Arrays::compare)
+                .toList();
         putRecord(
                 key,
                 new KeyspaceState(
-                        encodeSorted(rows, ReplicaColumns.STORED_COLUMN_COUNT), obsoleteRanges.toByteArray(), null));
+                        encodeSorted(rows.stream(), ReplicaColumns.STORED_COLUMN_COUNT),
+                        obsoleteRanges.toByteArray(),
+                        null,
+                        ColumnCodec.encode(rows, 1, (row, target) -> target[0] = row[markColumn])));
+    }
+
+    /** Returns the stored columns of each replica, followed by its rebuild marks. */
+    private static Stream<long[]> decodeRowsWithMarks(KeyspaceState keyspace) {
+        List<long[]> rows = decodeRows(keyspace.replicas(), ReplicaColumns.STORED_COLUMN_COUNT)
+                .toList();
+        long[] marks = ColumnCodec.decodeOptionalColumn(keyspace.rebuildMarks(), rows.size());
+        return IntStream.range(0, rows.size())
+                .mapToObj(index -> LongStream.concat(Arrays.stream(rows.get(index)), LongStream.of(marks[index]))
+                        .toArray());
     }
 
     /** The latest observed log position of a peer sorts last, and so replaces the others when they are restored. */

@@ -29,7 +29,19 @@ public final class SourceFlags {
     /** See {@link RangeReplica#isCovered}. */
     public static final int COVERED = 1 << 7;
 
+    /** See {@link RebuildMark#UNMERGED}. No peer may discard its old rows for this replica's. */
+    public static final int UNMERGED = 1 << 8;
+
+    /** It is rebuilding, but has every write that a quorum acknowledged, so it can supply another rebuild's snapshot. */
+    public static final int HAS_QUORUM_WRITES = 1 << 9;
+
     private SourceFlags() {}
+
+    /** Returns whether a peer with flags can supply the discard bound and the snapshot of receiver. */
+    public static boolean canSupplySnapshot(int flags, RangeReplica receiver) {
+        return has(flags, WHOLE)
+                || (has(flags, HAS_QUORUM_WRITES) && receiver.getPhase() == ReplicaState.Phase.REBUILDING);
+    }
 
     /** Returns whether flags has every bit of flag. */
     public static boolean has(int flags, int flag) {

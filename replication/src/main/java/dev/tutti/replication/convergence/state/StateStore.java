@@ -5,7 +5,6 @@ import dev.tutti.core.runtime.Futures;
 import dev.tutti.storage.PartitionStore;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,8 +38,10 @@ public final class StateStore {
     /**
      * @param replicas the stored {@link ReplicaColumns}, encoded by {@link ColumnCodec}
      * @param coveredEpochs one more such column; null from an earlier release, and after a change of the shard count
+     * @param rebuildMarks one more such column; null from an earlier release, which ignores it
      */
-    record KeyspaceState(byte[] replicas, byte[] obsoleteRanges, byte @Nullable [] coveredEpochs) {}
+    record KeyspaceState(
+            byte[] replicas, byte[] obsoleteRanges, byte @Nullable [] coveredEpochs, byte @Nullable [] rebuildMarks) {}
 
     static final Key<ObservedLogPositions> OBSERVED_POSITIONS = new Key<>("witnesses", ObservedLogPositions.class);
     static final String KEYSPACE_PREFIX = "convergence/keyspace/";
@@ -83,9 +84,7 @@ public final class StateStore {
     }
 
     public void restoreKeyspace(KeyspaceReplicas keyspace) {
-        loadRecord(createKey(keyspace.keyspaceId))
-                .ifPresent(state -> keyspace.restoreReplicas(
-                        state.replicas(), state.coveredEpochs(), BitSet.valueOf(state.obsoleteRanges())));
+        loadRecord(createKey(keyspace.keyspaceId)).ifPresent(keyspace::restoreReplicas);
     }
 
     /**
@@ -103,7 +102,10 @@ public final class StateStore {
         var publications = new ArrayList<Runnable>();
         for (KeyspaceReplicas keyspace : table.getKeyspaces()) {
             var state = new KeyspaceState(
-                    keyspace.encodeReplicas(), keyspace.obsoleteRanges.toByteArray(), keyspace.encodeCoveredEpochs());
+                    keyspace.encodeReplicas(),
+                    keyspace.obsoleteRanges.toByteArray(),
+                    keyspace.encodeCoveredEpochs(),
+                    keyspace.encodeRebuildMarks());
             puts.add(putIfChanged(createKey(keyspace.keyspaceId), state));
             publications.add(keyspace.captureHlcTimes());
         }

@@ -47,6 +47,7 @@ final class CounterTimestamps {
                         || timestamp - 1 <= getRefusedTimestamp(table, maxHlcTime)
                         || findOpenPeriod(range, watermark) != null
                         || mayBeReplaced()
+                        || shard.eligibility().isUnmerged(route.keyspaceId, range)
                 ? CounterRowBuilder.NO_FOLD
                 : timestamp;
     }

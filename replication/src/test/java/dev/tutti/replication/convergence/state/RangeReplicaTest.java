@@ -8,7 +8,6 @@ import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.core.bytes.MalformedDataException;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.replication.convergence.Convergence;
-import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -125,7 +124,7 @@ class RangeReplicaTest {
         KeyspaceReplicas restarted = createKeyspace();
         RangeReplica replica = admit(restarted, RANGE, ReplicaState.READY);
 
-        restarted.restoreReplicas(keyspace.encodeReplicas(), null, new BitSet());
+        restarted.restoreReplicas(new StateStore.KeyspaceState(keyspace.encodeReplicas(), new byte[0], null, null));
 
         assertThat(replica.getState()).isEqualTo(ReplicaState.UNCONFIRMED);
         assertThat(replica.getDurableCompleteHlcTime()).isEqualTo(100);
