@@ -8,6 +8,7 @@ import dev.tutti.storage.StorageException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Reads local rows in slices and sends them nowhere, so that storage checks their blocks. */
 public final class LocalScan {
@@ -24,6 +25,12 @@ public final class LocalScan {
     /** Fails with {@link StorageException} at a damaged block, which storage also reports. Call it on the shard's loop. */
     public static CompletableFuture<Void> readRanges(
             TransferContext context, List<Integer> tableIds, BitSet ranges, Purpose purpose) {
+        return readRanges(context, tableIds, ranges, () -> purpose);
+    }
+
+    /** @param purpose is asked before each slice */
+    public static CompletableFuture<Void> readRanges(
+            TransferContext context, List<Integer> tableIds, BitSet ranges, Supplier<Purpose> purpose) {
         var request = new ScanRequest(tableIds, ranges, ScanRequest.ALL_HLC_TIMES, null);
         return context.loop()
                 .getMemory()
@@ -35,7 +42,7 @@ public final class LocalScan {
                                     context.transferStore().openScanner(request),
                                     context.settings().pageBytes());
                             return Futures.repeatWhile(
-                                            context.loop(), () -> context.runBlocking(purpose, scan::readSlice))
+                                            context.loop(), () -> context.runBlocking(purpose.get(), scan::readSlice))
 
                                     // Runs after the task in which storage reports the damage, so that the caller finds
                                     // it.

@@ -132,15 +132,20 @@ final class SourceVerifier {
         requireWholeRanges(request);
         var ranges = new BitSet();
         Arrays.stream(request.ranges()).forEach(ranges::set);
-        boolean isUrgent = ranges.stream()
-                .mapToObj(range -> table.getReplica(request.keyspaceId(), range))
-                .anyMatch(replica -> replica != null && !ReadinessRules.hasQuorumWithout(replica, requester));
         return LocalScan.readRanges(
                         context.transfer(),
                         context.getTableIds(request.keyspaceId()),
                         ranges,
-                        isUrgent ? Purpose.RECOVERY : Purpose.BOOTSTRAP)
+                        () -> choosePurpose(requester, request))
                 .thenRun(() -> requireWholeRanges(request));
+    }
+
+    /** A peer that reboots during the scan cannot pull the requester, so the quorum may come to depend on the scan. */
+    private Purpose choosePurpose(Endpoint requester, VerifyRequest request) {
+        boolean isUrgent = Arrays.stream(request.ranges())
+                .mapToObj(range -> table.getReplica(request.keyspaceId(), range))
+                .anyMatch(replica -> replica != null && !ReadinessRules.hasQuorumWithout(replica, requester));
+        return isUrgent ? Purpose.RECOVERY : Purpose.BOOTSTRAP;
     }
 
     private void requireWholeRanges(VerifyRequest request) {

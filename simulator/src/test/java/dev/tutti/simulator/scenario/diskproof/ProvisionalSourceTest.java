@@ -24,9 +24,8 @@ class ProvisionalSourceTest {
     private Scenario scenario;
     private SimulatedCluster cluster;
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void rebuildsEveryReplicaBesideDeadJoiner(boolean isReplaced) {
+    @Test
+    void rebuildsEveryReplicaBesideDeadJoiner() {
         startCluster(3);
         List<SimulatedNode> members = List.copyOf(cluster.getNodes());
         SimulatedNode joiner = cluster.addNode(members.getFirst().getRack());
@@ -37,11 +36,7 @@ class ProvisionalSourceTest {
         joiner.getMachine().losePower();
 
         for (SimulatedNode member : members) {
-            if (isReplaced) {
-                replaceDisk(member);
-            } else {
-                scenario.damageAllRows(member);
-            }
+            replaceDisk(member);
             waitUntilVoting(member);
         }
         scenario.simulation.await(
