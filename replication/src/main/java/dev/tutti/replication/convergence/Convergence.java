@@ -125,9 +125,10 @@ public final class Convergence {
                 waiters::isRepairRequested,
                 this::requestProgress);
         var pullFactory = new Pull.Factory(context, table, store);
-        pulls = new PullScheduler(context, pullFactory, closedTimestampPublisher, purgeRules, this::requestProgress);
-        transferProgress = new TransferProgressUpdater(context, table, pulls);
         discarder = new Discarder(context, table, store, closedTimestampPublisher, this::requestProgress);
+        pulls = new PullScheduler(
+                context, pullFactory, closedTimestampPublisher, purgeRules, discarder, this::requestProgress);
+        transferProgress = new TransferProgressUpdater(context, table, pulls);
         partitionRepairer = new PartitionRepairer(context, table, pullFactory, discarder, eligibility);
         readiness = new ReadinessTracker(context, table, store, rollbacks);
         coverage = new CoverageTracker(context, table, eligibility);

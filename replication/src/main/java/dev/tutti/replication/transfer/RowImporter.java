@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -142,7 +143,7 @@ final class RowImporter implements WriteCallback {
 
     private void checkDiskSpace() {
         if (context.storageHealth().isDiskFull() && (commitsAtOnce || !mayUseDiskReserve(receivedBytes))) {
-            throw new TransferException("the disk is full");
+            throw new DiskFullException();
         }
     }
 
@@ -156,7 +157,19 @@ final class RowImporter implements WriteCallback {
 
     /** Completes once every applied row is durable and visible. */
     CompletableFuture<Void> finish() {
-        return commitFile().thenCompose(_ -> context.storage().awaitDurable()).thenRun(() -> {
+        return commitFile().thenCompose(_ -> awaitImports());
+    }
+
+    /** Like {@link #finish}, but runs discard once the rows are on the disk, and before they become visible. */
+    CompletableFuture<Void> finishAfter(DeferredDiscard discard) {
+        CompletableFuture<Void> commit = ingest == null
+                ? discard.action().get()
+                : ingest.prepare().thenCompose(_ -> commitFile(discard.action()));
+        return commit.thenCompose(_ -> awaitImports());
+    }
+
+    private CompletableFuture<Void> awaitImports() {
+        return context.storage().awaitDurable().thenRun(() -> {
             countImport();
             if (writeFailure != null) {
                 throw new TransferException("a received row did not become durable: " + writeFailure);
@@ -193,17 +206,25 @@ final class RowImporter implements WriteCallback {
     }
 
     CompletableFuture<Void> commitFile() {
+        return commitFile(() -> CompletableFuture.completedFuture(null));
+    }
+
+    /** @param precondition runs after the guard's last check, so that the source's failure cannot prevent the commit */
+    private CompletableFuture<Void> commitFile(Supplier<CompletableFuture<Void>> precondition) {
         Ingest file = ingest;
         if (file == null) {
             return CompletableFuture.completedFuture(null);
         }
         guard.checkImport(sourcePosition);
         // A file bypasses the log, and must not become durable before what the guard has logged.
-        return context.storage().awaitDurable().thenCompose(_ -> {
-            ingest = null;
-            ingestBytes = 0;
-            return file.commit();
-        });
+        return context.storage()
+                .awaitDurable()
+                .thenCompose(_ -> precondition.get())
+                .thenCompose(_ -> {
+                    ingest = null;
+                    ingestBytes = 0;
+                    return file.commit();
+                });
     }
 
     private Ingest appendPartitions(Ingest file, ByteReader input) throws IOException {

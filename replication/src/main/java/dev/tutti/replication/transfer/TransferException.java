@@ -1,7 +1,7 @@
 package dev.tutti.replication.transfer;
 
 /** A transfer was refused or cannot continue. It may be tried again later. */
-public final class TransferException extends RuntimeException {
+public class TransferException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     public TransferException(String message) {

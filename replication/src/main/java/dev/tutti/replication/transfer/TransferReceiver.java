@@ -41,7 +41,8 @@ public final class TransferReceiver {
     private final TransferContext context;
     private final Purpose purpose;
     private final long sessionId;
-    private final TransferScope scope;
+    private final TransferScope localScope;
+    private final @Nullable DeferredDiscard discard;
     private final RowImporter importer;
     private final DeletionImporter deletions;
     private final RemoteSession remote;
@@ -60,16 +61,29 @@ public final class TransferReceiver {
     /** The caller must call {@link #run}, which releases the resources that this acquires. */
     public TransferReceiver(
             TransferContext context, Endpoint source, TransferScope scope, OpenedSession session, ImportGuard guard) {
+        this(context, source, scope, session, guard, null);
+    }
+
+    /** @param discard if not null, all rows are staged until it has run, and the atoms that it drops are not compared */
+    public TransferReceiver(
+            TransferContext context,
+            Endpoint source,
+            TransferScope scope,
+            OpenedSession session,
+            ImportGuard guard,
+            @Nullable DeferredDiscard discard) {
+        this.discard = discard;
         this.context = context;
         purpose = scope.purpose();
         sessionId = session.sessionId();
         summary = session.firstPage();
-        this.scope = scope;
+        localScope = discard == null ? scope : scope.withMinHlcTimes(discard.maxHlcTimes());
         TransferScope.Garbage garbage = scope.garbage();
         lostRows = garbage == null ? null : new LostRowCounter(garbage);
         memory = new TransferMemory(context, purpose, MemoryPool.TRANSFER_TARGET);
         receivedEntryBytes = RECEIVED_COPY_COUNT * session.maxEntryBytes();
-        importer = new RowImporter(context, scope, guard, !session.files().isEmpty());
+        importer = new RowImporter(
+                context, scope, guard, discard != null || !session.files().isEmpty());
         deletions = new DeletionImporter(context, importer);
         remote = new RemoteSession(context, source, sessionId);
         files = new FileFetcher(context, remote, purpose, session.files(), importer);
@@ -90,11 +104,11 @@ public final class TransferReceiver {
      * completed either way, no further row becomes visible.
      */
     public CompletableFuture<Void> run() {
-        CompletableFuture<Void> result = memory.reserveScan(scope, receivedEntryBytes)
+        CompletableFuture<Void> result = memory.reserveScan(localScope, receivedEntryBytes)
                 .thenCompose(_ -> pullPages())
                 .thenCompose(_ -> runningImport)
                 .thenCompose(_ -> files.run())
-                .thenCompose(_ -> importer.finish())
+                .thenCompose(_ -> discard == null ? importer.finish() : importer.finishAfter(discard))
                 .thenRun(deletions::checkNoRowRefused);
         return result.exceptionallyCompose(_ -> runningImport.exceptionally(_ -> null))
                 .thenCompose(_ -> {
@@ -115,7 +129,7 @@ public final class TransferReceiver {
     }
 
     private CompletableFuture<Void> pullPages() {
-        var scanner = new ScopedScanner(context, scope);
+        var scanner = new ScopedScanner(context, localScope);
         var comparator = new PageComparator(scanner, lostRows);
         return Futures.repeatWhile(context.loop(), () -> pullPage(comparator)).whenComplete((_, _) -> {
             scanner.close();

@@ -1,6 +1,7 @@
 package dev.tutti.replication.convergence.pull;
 
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.runtime.Futures;
 import dev.tutti.replication.convergence.Convergence;
 import dev.tutti.replication.convergence.pull.PullProtocol.PullRequest;
 import dev.tutti.replication.convergence.pull.PullProtocol.PullResponse;
@@ -11,6 +12,7 @@ import dev.tutti.replication.convergence.state.ReplicaLink;
 import dev.tutti.replication.convergence.state.ReplicaState;
 import dev.tutti.replication.convergence.state.ReplicaTable;
 import dev.tutti.replication.convergence.state.StateStore;
+import dev.tutti.replication.transfer.DeferredDiscard;
 import dev.tutti.replication.transfer.ImportGuard;
 import dev.tutti.replication.transfer.Purpose;
 import dev.tutti.replication.transfer.RowBatch;
@@ -21,8 +23,10 @@ import dev.tutti.replication.transfer.TransferScope;
 import dev.tutti.replication.transfer.TransferSource;
 import dev.tutti.replication.transfer.TransferSource.OpenedSession;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -67,6 +71,10 @@ public final class Pull {
     private final PeerShard source;
     private final long incarnationChangeCount;
     private final boolean advancesLinks;
+
+    /** Whether the replicas have yet to discard, and do so when the snapshot has arrived. */
+    private final boolean isReplacingOldRows;
+
     private final long startNanos;
     private long checkedChangeCount = -1;
     private boolean isImporting;
@@ -82,6 +90,7 @@ public final class Pull {
         incarnationChangeCount = source.getIncarnationChangeCount();
         boolean isAudit = scope.purpose() == Purpose.AUDIT;
         advancesLinks = !isAudit && scope.partition() == null;
+        isReplacingOldRows = advancesLinks && links.getFirst().replica.isDiscarding();
         request = new PullRequest(
                 links.getFirst().replica.keyspace.keyspaceId,
                 context.getSchemaEpoch(),
@@ -98,8 +107,9 @@ public final class Pull {
 
     /** Shipped files are not compared with local rows, so they pay only for a snapshot that is mostly missing here. */
     private long computeMinShippedBytes(TransferScope scope) {
-        return links.stream().allMatch(link -> link.replica.getStep() == ReplicaState.Step.SNAPSHOT)
-                ? 2 * context.transferStore().estimateBytes(scope.toScanRequest())
+        TransferScope localScope = isReplacingOldRows ? scope.withMinHlcTimes(getDiscardBounds()) : scope;
+        return links.stream().allMatch(link -> link.replica.getStep() != ReplicaState.Step.ROUNDS)
+                ? 2 * context.transferStore().estimateBytes(localScope.toScanRequest())
                 : TransferSource.NO_SHIPPING;
     }
 
@@ -157,8 +167,34 @@ public final class Pull {
                     context.transfer(), scope, rows, response.position().position(), guard);
         }
         OpenedSession session = Objects.requireNonNull(response.session(), "a response has rows or a session");
-        receiver = new TransferReceiver(context.transfer(), source.endpoint, scope, session, guard);
+        receiver = new TransferReceiver(
+                context.transfer(),
+                source.endpoint,
+                scope,
+                session,
+                guard,
+                isReplacingOldRows ? new DeferredDiscard(getDiscardBounds(), this::discardOldRows) : null);
         return receiver.run();
+    }
+
+    /** They are fixed while the pull runs. */
+    private long[] getDiscardBounds() {
+        return collect(links, link -> link.replica.getDiscardBound());
+    }
+
+    private CompletableFuture<Void> discardOldRows() {
+        checkLinks();
+        var rangesByBound = new TreeMap<Long, BitSet>();
+        for (ReplicaLink link : links) {
+            rangesByBound
+                    .computeIfAbsent(link.replica.getDiscardBound(), _ -> new BitSet())
+                    .set(link.replica.range);
+        }
+        return Futures.collect(rangesByBound.entrySet().stream()
+                        .map(entry -> context.storageMaintenance()
+                                .discard(request.scope().tableIds(), entry.getValue(), entry.getKey()))
+                        .toList())
+                .thenRun(() -> {});
     }
 
     private void checkLinks() {

@@ -2,6 +2,7 @@ package dev.tutti.replication.convergence.pull;
 
 import dev.tutti.replication.convergence.pull.PullProtocol.PullResponse;
 import dev.tutti.replication.convergence.purge.PurgeRules;
+import dev.tutti.replication.convergence.recovery.Discarder;
 import dev.tutti.replication.convergence.recovery.ReadinessRules;
 import dev.tutti.replication.convergence.round.ClosedTimestampPublisher;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
@@ -65,7 +66,9 @@ public final class PullScheduler {
     private enum LaneKind {
         BACKLOG(16, 2),
         RECENT(256, 2),
-        SNAPSHOT(1, 4);
+        SNAPSHOT(1, 4),
+        /** Snapshots that are staged before their replicas discard; see {@link Discarder#canStageSnapshot}. */
+        STAGED_SNAPSHOT(1, 4);
 
         private final int initialRangeCount;
         private final int maxPullCount;
@@ -73,6 +76,10 @@ public final class PullScheduler {
         LaneKind(int initialRangeCount, int maxPullCount) {
             this.initialRangeCount = initialRangeCount;
             this.maxPullCount = maxPullCount;
+        }
+
+        boolean isSnapshot() {
+            return this == SNAPSHOT || this == STAGED_SNAPSHOT;
         }
     }
 
@@ -96,6 +103,7 @@ public final class PullScheduler {
     private final Pull.Factory pullFactory;
     private final ClosedTimestampPublisher closedTimestampPublisher;
     private final PurgeRules purgeRules;
+    private final Discarder discarder;
     private final ReplicaTable table;
     private final TransferProgress bootstrapProgress = new TransferProgress();
     private final TransferProgress catchUpProgress = new TransferProgress();
@@ -109,12 +117,14 @@ public final class PullScheduler {
             Pull.Factory pullFactory,
             ClosedTimestampPublisher closedTimestampPublisher,
             PurgeRules purgeRules,
+            Discarder discarder,
             Runnable progressListener) {
         this.context = context;
 
         this.pullFactory = pullFactory;
         this.closedTimestampPublisher = closedTimestampPublisher;
         this.purgeRules = purgeRules;
+        this.discarder = discarder;
         table = pullFactory.table();
         this.progressListener = progressListener;
         for (LaneKind kind : LaneKind.values()) {
@@ -270,8 +280,11 @@ public final class PullScheduler {
     /** Returns null if the link cannot be pulled now. */
     private @Nullable LaneKind getLaneKind(ReplicaLink link, long nowNanos) {
         RangeReplica replica = link.replica;
-        if (replica.isDiscarding() || !link.peer.canPullAt(nowNanos) || !link.isReportedAs(SourceFlags.PULLABLE)) {
+        if (!link.peer.canPullAt(nowNanos) || !link.isReportedAs(SourceFlags.PULLABLE)) {
             return null;
+        }
+        if (replica.isDiscarding()) {
+            return discarder.canStageSnapshot(link) ? LaneKind.STAGED_SNAPSHOT : null;
         }
         if (replica.getStep() == Step.SNAPSHOT) {
             return canTakeSnapshot(replica, link.getReportedFlags()) ? LaneKind.SNAPSHOT : null;
@@ -328,6 +341,9 @@ public final class PullScheduler {
                         link.replica.setBusy(false);
                         table.getChangedReplicas().add(link.replica);
                     }
+                    if (kind == LaneKind.STAGED_SNAPSHOT) {
+                        discarder.finishStagedSnapshot(links, failure);
+                    }
                     if (failure == null) {
                         recordPull(pull, links, generation, response, localTotals);
                         LOGGER.debug(
@@ -348,7 +364,7 @@ public final class PullScheduler {
                             delayPullsIfDiskIsFull(peer, context.getNowNanos() - pull.getStartNanos());
                         }
                     }
-                    (kind == LaneKind.SNAPSHOT ? bootstrapProgress : catchUpProgress)
+                    (kind.isSnapshot() ? bootstrapProgress : catchUpProgress)
                             .addReceivedBytes(
                                     links.getFirst().replica.keyspace, tally.receivedRowBytes() + tally.shippedBytes());
                     progressListener.run();
@@ -361,7 +377,7 @@ public final class PullScheduler {
         if (links.stream().anyMatch(link -> ReadinessRules.isNeededForQuorum(link.replica))) {
             return Purpose.RECOVERY;
         }
-        if (kind == LaneKind.SNAPSHOT) {
+        if (kind.isSnapshot()) {
             return Purpose.BOOTSTRAP;
         }
         return links.getFirst().replica.lagsBehindAllPeers(closedTimestampPublisher.getLagHlcTime())
@@ -374,8 +390,11 @@ public final class PullScheduler {
             LaneKind kind, List<ReplicaLink> links, PullResponse response, @Nullable Long[] localTotals) {
         for (int index = 0; index < links.size(); index++) {
             RangeReplica replica = links.get(index).replica;
-            if (kind == LaneKind.SNAPSHOT && !canTakeSnapshot(replica, response.flags()[index])) {
+            if (kind.isSnapshot() && !canTakeSnapshot(replica, response.flags()[index])) {
                 throw new TransferException("the source of the snapshot of range=" + replica.range + " is not whole");
+            }
+            if (kind == LaneKind.STAGED_SNAPSHOT && SourceFlags.has(response.flags()[index], SourceFlags.UNMERGED)) {
+                throw new TransferException("the source of the snapshot of range=" + replica.range + " may lack rows");
             }
             if (replica.total.canCompareFrom(response.hlcTime())) {
                 localTotals[index] = replica.total.getValue(response.hlcTime());
@@ -383,7 +402,7 @@ public final class PullScheduler {
         }
         // Any other pull populates a copy whose own floors already cover every purge that its closed timestamp has
         // permitted.
-        if (kind == LaneKind.SNAPSHOT) {
+        if (kind.isSnapshot()) {
             purgeRules.applyTimestampFloors(response.timestampFloors());
         }
     }

@@ -2,22 +2,28 @@ package dev.tutti.replication.convergence.recovery;
 
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.core.runtime.Futures;
 import dev.tutti.replication.convergence.Convergence;
 import dev.tutti.replication.convergence.round.ClosedTimestampPublisher;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
 import dev.tutti.replication.convergence.state.KeyspaceReplicas;
 import dev.tutti.replication.convergence.state.RangeReplica;
 import dev.tutti.replication.convergence.state.RebuildMark;
+import dev.tutti.replication.convergence.state.ReplicaLink;
 import dev.tutti.replication.convergence.state.ReplicaState;
 import dev.tutti.replication.convergence.state.ReplicaState.Phase;
 import dev.tutti.replication.convergence.state.ReplicaTable;
 import dev.tutti.replication.convergence.state.SourceFlags;
 import dev.tutti.replication.convergence.state.StateStore;
+import dev.tutti.replication.transfer.DiskFullException;
 import dev.tutti.storage.DamageReport;
+import dev.tutti.storage.StorageException;
 import dev.tutti.storage.StorageStatistics;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +55,9 @@ public final class Discarder {
 
     /** The requests that wait for a replica in {@link ReplicaState#BOOTSTRAP_DISCARDING}, in their order. */
     private final Map<RangeReplica, Queue<CompletableFuture<Void>>> waitersByReplica = new HashMap<>();
+
+    /** Those whose staged snapshot did not fit the disk. Their replicas discard first. */
+    private final Set<ReplicaLink> linksWithoutStagingSpace = new HashSet<>();
 
     private boolean hasUnloggedDiscardEnd;
     private boolean isRunning;
@@ -179,7 +188,8 @@ public final class Discarder {
         if (isRunning) {
             return;
         }
-        candidates.removeIf(replica -> replica.isRetired() || !canDiscard(replica));
+        candidates.removeIf(replica -> replica.isRetired() || !canDiscard(replica) || needsStagedSnapshot(replica));
+        linksWithoutStagingSpace.removeIf(link -> !link.isCurrent() || !link.replica.isDiscarding());
         sourceVerifier.startVerification(candidates);
         List<RangeReplica> verified = candidates.stream()
                 .filter(replica -> !sourceVerifier.needsVerification(replica))
@@ -196,6 +206,42 @@ public final class Discarder {
                     .filter(keyspace -> !keyspace.obsoleteRanges.isEmpty())
                     .findFirst()
                     .ifPresent(this::discardObsoleteRanges);
+        }
+    }
+
+    /** Returns whether the replica may now pull a snapshot over link, and discard once all of that is on its disk. */
+    public boolean canStageSnapshot(ReplicaLink link) {
+        return SourceVerifier.isCompleteSource(link) && needsStagedSnapshot(link.replica) && canDiscard(link.replica);
+    }
+
+    /**
+     * A sole source may fail after it has been verified. With a second one, the replica discards early instead, since no peer's
+     * restart can be confirmed before that.
+     */
+    private boolean needsStagedSnapshot(RangeReplica replica) {
+        return replica.hasOldRows()
+                && replica.getLinks().stream()
+                                .filter(Discarder::mayBeCompleteSource)
+                                .count()
+                        <= 1
+                && replica.getLinks().stream().noneMatch(linksWithoutStagingSpace::contains);
+    }
+
+    /** A link has no flags until its first round. */
+    private static boolean mayBeCompleteSource(ReplicaLink link) {
+        return link.peer.isReachable()
+                && !link.isReportedAs(SourceFlags.NO_SOURCE)
+                && !link.isReportedAs(SourceFlags.UNMERGED);
+    }
+
+    /** Call this when a pull that {@link #canStageSnapshot} permitted has ended. failure is null if it has succeeded. */
+    public void finishStagedSnapshot(List<ReplicaLink> links, @Nullable Throwable failure) {
+        if (failure == null) {
+            links.forEach(link -> finishDiscard(link.replica));
+            logDiscardEnds();
+        } else if (Futures.unwrap(failure) instanceof DiskFullException
+                || (Futures.unwrap(failure) instanceof IOException cause && !(cause instanceof StorageException))) {
+            linksWithoutStagingSpace.addAll(links);
         }
     }
 

@@ -9,6 +9,7 @@ import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.replication.convergence.TestShard;
 import dev.tutti.replication.convergence.pull.PullProtocol.PullResponse;
+import dev.tutti.replication.convergence.recovery.Discarder;
 import dev.tutti.replication.convergence.state.RangeReplica;
 import dev.tutti.replication.transfer.Purpose;
 import dev.tutti.testkit.simulation.Simulation;
@@ -39,6 +40,12 @@ class PullTest {
                 receiver.pullFactory,
                 receiver.closedTimestampPublisher,
                 receiver.purgeRules,
+                new Discarder(
+                        receiver.context,
+                        receiver.table,
+                        receiver.pullFactory.store(),
+                        receiver.closedTimestampPublisher,
+                        () -> {}),
                 () -> completion.complete(true));
         // Otherwise the receiver counts as having been away, and lets the source pull first.
         receiver.getLink(RANGE).recordPeerCaughtUp(receiver.context.getNowNanos());

@@ -53,6 +53,46 @@ class IncompleteSourceTest {
         assertThat(countLiveValues(first, 0)).isOne();
     }
 
+    @Test
+    void keepsRowsIfSoleSourceIsDamagedDuringRebuild() {
+        startCluster(2, SHORT_GRACE_SECONDS);
+        scenario.simulation
+                .getNetwork()
+                .setDropFilter(message -> message.getRpcMethod().equals("pull.open"));
+        startRebuild(first);
+
+        corruptBlock(second, 0);
+        setMergesBlocked(false);
+        scenario.simulation.runFor(SETTLE_TIME);
+        trustDisk(second);
+        trustDisk(first);
+
+        requireAllRows();
+    }
+
+    @Test
+    void discardsFirstIfDiskHasNoSpaceForBothCopies() {
+        startCluster(2, SHORT_GRACE_SECONDS);
+        scenario.simulation
+                .getNetwork()
+                .setDropFilter(message -> message.getRpcMethod().equals("pull.open"));
+        startRebuild(first);
+        assertThat(countLiveValues(first, 0)).isOne();
+
+        SimulatedDisk disk = first.getMachine().getDisk();
+        disk.setCapacityBytes(disk.getUsedBytes());
+        setMergesBlocked(false);
+        scenario.simulation.runFor(SETTLE_TIME);
+
+        assertThat(first.getDataNode()
+                        .getShard(0)
+                        .eligibility()
+                        .canAdmit(scenario.cluster.getKeyspace().id(), 0))
+                .isTrue();
+        disk.clearFaults();
+        requireAllRows();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void keepsRowsUntilLateOverride(boolean isRestarted) {

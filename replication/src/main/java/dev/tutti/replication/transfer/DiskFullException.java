@@ -1,0 +1,10 @@
+package dev.tutti.replication.transfer;
+
+/** The receiver of a transfer has no space for its rows. */
+public final class DiskFullException extends TransferException {
+    private static final long serialVersionUID = 1;
+
+    DiskFullException() {
+        super("the disk is full");
+    }
+}
