@@ -44,6 +44,7 @@
 - [The collector, the heap and the number of shards](design/heap.md)
 - [Catch-up by hints or by rounds](design/hints.md)
 - [Imports with original timestamps](design/imports.md)
+- [When a rebuild may discard its old rows](design/keeping-the-last-copy.md)
 - [Keeping pair watermarks across versions and restarts](design/kept-pair-watermarks.md)
 - [One response shows each write whole, at any size](design/large-responses.md)
 - [A row need not fit in memory](design/large-rows.md)
@@ -276,6 +277,9 @@
 - [Purged deletes returned from an old disk whose peers had been exchanged](bugs/disk-proofs/new-peers-forget-watermark.md)
 - [An old disk served alone a range that had gained replicas](bugs/disk-proofs/old-disk-from-factor-one.md)
 - [An image that was restored with its marker served while its peers started](bugs/disk-proofs/old-disk-with-marker.md)
+- [After an accepted data loss, reads and snapshots trusted a replica that lacked rows](bugs/disk-proofs/overridden-replica-trusted-alone.md)
+- [Rebuilds beside an absent node waited for each other](bugs/disk-proofs/provisional-rebuilds-deadlock.md)
+- [A rebuild discarded intact rows for a source that lacked them](bugs/disk-proofs/rebuild-discards-for-incomplete-source.md)
 - [A rebuild discarded the only intact copy of a range](bugs/disk-proofs/rebuild-discards-intact-copy.md)
 - [Restarts beside another fault end QUORUM](bugs/disk-proofs/restarts-beside-faults.md)
 - [A node that returned to its former machine served stale reads](bugs/disk-proofs/return-to-old-address-stale-reads.md)

@@ -9,7 +9,9 @@ The options were compared by reasoning. Only the chosen ones were built.
 | Option | Result |
 |---|---|
 | Check a source only if no second one is reachable | Keeps the speed of e44a114f. It loses rows that are damaged on both sources, or if the second has just died |
-| **Always check one source** | Chosen. The reading is paced while the range has a quorum |
+| Always check one source | Misses damage that arises in a sole source after the check |
+| Always stage the snapshot before the discard | A replica cannot be pulled before its discard. A peer that reboots would lack its proof, and the range its quorum, for the whole rebuild |
+| **Stage the snapshot of a sole source, and check one of several** | Chosen. Beside a sole source the range has no quorum anyway. The check is paced while the range has one |
 | Override all replicas in one epoch, or in two phases | Overrides are used when no epoch can be decided. Neither covers a block that is found later |
 | Always keep the rows beside an overridden source | Needs no second command, but an old image would revive every row that was deleted since |
 | Keep them only after `--all` | Two commands for single nodes would still lose rows |
@@ -18,6 +20,6 @@ The options were compared by reasoning. Only the chosen ones were built.
 Internal tables purge sooner than the users' tables, and do not count in that test. A kept row of theirs can repeat a logged batch or a conditional write, with its original timestamp.
 
 The marks are one optional column of the stored state, and two bits of a round. e44a114f ignores both, so they need no protocol version.
-Beside an unmerged source, a node of that release waits with its rows until it is upgraded, if that source is its only one.
+A node of that release whose only source is unmerged keeps its rows, and waits until it is upgraded.
 
 A first draft let no bootstrap even discard beside an unmerged source. That would deadlock: the merge needs ready peers, and those must first pull the learner. Only its snapshot waits.

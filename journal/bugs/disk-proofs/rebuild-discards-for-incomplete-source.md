@@ -10,10 +10,16 @@
 | `trust-disk --all` reached one node later than the other | The overridden replica was whole, and hid its damaged blocks from the check |
 | The repair after the override found a further damaged block | The same |
 
-**Fix.** A replica discards its old rows only for a source that is known to have them all. Every such rebuild checks a source, and an overridden replica is none until it has merged
-its peers' rows. [The design](../../design/keeping-the-last-copy.md) has the options.
+A scenario then showed a fourth form: a sole source was damaged after its check, when the other copy was already gone.
 
-**Cost.** A rebuild after damage or a rollback reads one source twice, at any replication factor. Its peers cannot pull it until the first reading has ended, so a peer's reboot waits that long for its proof.
+**Fix.** A replica discards its old rows only for a source that is known to have them all. It stages the whole snapshot of a sole source first, and checks one of several sources.
+An overridden replica is no such source until it has merged its peers' rows. [The design](../../design/keeping-the-last-copy.md) has the options.
+
+**Cost.** A rebuild after damage or a rollback reads one of several sources twice. Its peers cannot pull it until the first reading has ended, so a peer's reboot waits that long for its proof.
+A sole source is now read once instead of twice, but each batch of its ranges needs space for both copies, and a flush.
 Once a table has outlived its grace period, each damaged replica needs its own `trust-disk`, or a replacement.
+
+**Limits.** A discarded row is still lost if both of two sources fail between the check and the snapshot. A sole source's failure has that effect if the
+rebuilding disk had no space for staging, or if its node crashed between the discard and the commit.
 
 **Tests.** `IncompleteSourceTest`.

@@ -13,6 +13,6 @@
 **Cost.** Such a rebuild reads its source twice, and flushes once per 512 ranges. A replaced disk has nothing to keep, and skips this.
 
 **Limits.** The range fails requests until the operator acts. A node of b18cc03 cannot verify. Damage that arises between the two readings is not covered;
-committing the discard with the snapshot would cover it, but needs space for both copies, and was not built.
+committing the discard with the snapshot would cover it, but needs space for both copies, and was [built later](rebuild-discards-for-incomplete-source.md).
 
 **Test.** `RebuildTest.keepsIntactRowsUntilTheOnlySourceHasReadItsCopy`.
