@@ -9,7 +9,7 @@ Model-made, by a tester who wrote none of the code. Every find was shown on real
 | A cluster of two admitted a joiner that the second member could not store. The joiner's replacement skipped `AdmissionBarrier`, and an old image of the acceptor later served the old ring | 35 of 35 QUORUM reads were stale, in one run | Fixed: the replacement of an `ADMITTED` node waits too |
 | A node of 052ba24f ignored the options. It gave up rows for `--not-restored`, and forced an epoch for the `recover-metadata` that should only list the risk. Both commands reported a failure | 9 of 1,500 rows, in one run | Fixed: the commands use paths that such a node lacks |
 | `--not-restored` confirmed a directory that the node knew to be a copy, and recorded no loss | A stale QUORUM read in 2 of 2 runs | Fixed. The fix showed that a shard added by resharding counted as a copy; it now inherits the file identity |
-| `--not-restored` after damage to all of the log from a write onward, while its other holder was down | A stale QUORUM read in one run. Damage to one byte was detected, since later frames were intact | No design can tell it from an interrupted write. The runbook had promised no risk, and [the guarantees](../../docs/reference/guarantees.md#old-disks) now state it |
+| `--not-restored` after damage to all of the log from a write onward, while its other holder was down | A stale QUORUM read in one run. Damage to one byte was detected, since later frames were intact | No design can tell it from an interrupted write. The runbook had promised no risk, and [the guarantees](../../docs/reference/guarantees.md#old-disks) now state it. [Narrowed later](../bugs/disk-proofs/damaged-log-end.md) |
 | An acceptor that cannot store metadata counts as live. The first epoch after `recover-metadata` selects it and the lost one again, and a second recovery is refused | One run, with `cluster/` on a full volume of its own | [Fixed later](../bugs/membership/acceptors-that-cannot-vote.md). No data was lost. Recording pending losses in the forced epoch did not help, because `AcceptorMaintenance` proposes that epoch anyway |
 
 ## What held

@@ -15,6 +15,7 @@ import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.Tokens;
+import dev.tutti.testkit.junit.ExpectedFailure;
 import dev.tutti.testkit.simulation.SimulatedDisk.Image;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -82,6 +83,57 @@ class DamageTest {
 
         assertThat(fixture.engine.getDamage()).isNull();
         assertThat(fixture.scanAll()).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsLogThatIsZeroedFromAnAcknowledgedWriteToItsEnd(boolean isClosed) {
+        MUTATIONS.subList(0, 3).forEach(fixture::write);
+        if (isClosed) {
+            fixture.await(fixture.engine.close());
+        } else {
+            fixture.simulation.runFor(Duration.ofMillis(250));
+        }
+
+        zeroLogFrom(2 * FRAME_BYTES);
+
+        assertReportedUntilAcknowledged();
+    }
+
+    @Test
+    @ExpectedFailure("damage to the last write")
+    void reportsLogThatIsZeroedFromTheWriteJustBeforeAPowerLoss() {
+        MUTATIONS.subList(0, 3).forEach(fixture::write);
+
+        zeroLogFrom(2 * FRAME_BYTES);
+
+        assertThat(fixture.engine.getDamage()).as("damage to the last write").isNotNull();
+    }
+
+    private void zeroLogFrom(int position) {
+        replaceFile(
+                fixture.listFiles("log-0").getFirst(),
+                content -> Arrays.copyOf(Arrays.copyOf(content, position), content.length));
+        fixture.await(fixture.openEngine());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 0, 100, 2 * FRAME_BYTES})
+    void reportsNoDamageIfOnlySyncedPositionIsLost(int garbageLength) throws StorageException {
+        MUTATIONS.subList(0, 3).forEach(fixture::write);
+        fixture.simulation.runFor(Duration.ofMillis(250));
+        var garbage = new byte[Math.max(0, garbageLength)];
+        Arrays.fill(garbage, (byte) 0x55);
+
+        replaceFile(fixture.listFiles("synced-position").getFirst(), _ -> garbageLength < 0 ? null : garbage);
+        fixture.await(fixture.openEngine());
+        fixture.write(MUTATIONS.get(3));
+        fixture.simulation.runFor(Duration.ofMillis(250));
+
+        assertThat(fixture.engine.getDamage()).isNull();
+        assertThat(fixture.scanAll()).hasSize(4);
+        zeroLogFrom(2 * FRAME_BYTES);
+        assertThat(fixture.engine.getDamage()).isNotNull();
     }
 
     @ParameterizedTest

@@ -29,6 +29,7 @@ import java.util.regex.Pattern;
 public record LogLayout(Path directory, int segmentBytes, int sectorBytes, int salt, long startPosition) {
     static final int HEADER_BYTES = 20;
     static final String UNFINISHED_SEGMENT_NAME = "log.tmp";
+    static final String SYNCED_POSITION_NAME = "synced-position";
 
     private static final int ZEROING_STEP_BYTES = 1 << 20;
     private static final int PAYLOAD_LENGTH = 8;

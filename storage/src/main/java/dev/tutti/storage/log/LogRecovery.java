@@ -15,12 +15,13 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Replays the log. Only one frame is ever in flight, so an invalid frame is a torn tail if no valid header follows it,
- * and damage otherwise. Frames after damage are still replayed. Methods block.
+ * Replays the log. Only one frame is ever in flight, so an invalid frame is a torn tail if no valid header follows it
+ * and the {@link SyncedPositionFile} does not cover it, and damage otherwise. Frames after damage are still replayed. Methods block.
  */
 public final class LogRecovery {
     private final FileSystem fileSystem;
     private final LogLayout layout;
+    private final SyncedPositionFile syncedPositionFile;
     private final NavigableSet<Long> segments;
     private final NavigableSet<Long> truncatedSegments = new TreeSet<>();
     private final NavigableSet<Long> unreadablePositions = new TreeSet<>();
@@ -28,12 +29,14 @@ public final class LogRecovery {
     private long loadedSegment = -1;
     private long lastFramePosition = Long.MAX_VALUE;
     private long endPosition;
+    private long syncedPosition;
     private boolean endsWithRecords;
     private @Nullable String damage;
 
     public LogRecovery(FileSystem fileSystem, LogLayout layout) throws IOException {
         this.fileSystem = fileSystem;
         this.layout = layout;
+        syncedPositionFile = new SyncedPositionFile(fileSystem, layout);
         segmentContent = new byte[layout.segmentBytes()];
         segments = LogLayout.listSegments(fileSystem, layout.directory());
     }
@@ -73,6 +76,10 @@ public final class LogRecovery {
                     position = endPosition - layout.sectorBytes();
                 }
             }
+        }
+        syncedPosition = syncedPositionFile.readPosition();
+        if (damage == null && endPosition < syncedPosition) {
+            damage = "log ends at position " + endPosition + ", but was synced up to " + syncedPosition;
         }
         // A frame is written only once the segment that its successor starts in exists.
         for (long position : List.of(endPosition, writtenEndPosition)) {
@@ -127,8 +134,14 @@ public final class LogRecovery {
         Arrays.fill(segmentContent, length, segmentContent.length, (byte) 0);
     }
 
-    /** Restores the size of truncated segments, which hides that damage: record it durably first. */
+    /**
+     * Restores the size of truncated segments, and drops a synced position beyond the end. That hides the damage: record
+     * it durably first.
+     */
     public void repairSegments() throws IOException {
+        if (endPosition < syncedPosition) {
+            syncedPositionFile.deleteFile();
+        }
         for (long segment : truncatedSegments) {
             loadSegment(segment);
             try (FileHandle handle = fileSystem.open(layout.getPath(segment), FileSystem.Mode.WRITE)) {

@@ -33,6 +33,7 @@ public final class NodeLog {
     private final StorageTasks tasks;
     private final LogLayout layout;
     private final SegmentPool segments;
+    private final SyncedPositionWriter syncedPositions;
     private final SyncPacer pacer;
     private final long maxLogBytes;
     private final long[] replayPositions;
@@ -77,6 +78,8 @@ public final class NodeLog {
         commits = new ShardLog.Commit[attachedShardCount];
         durablePosition = log.endPosition();
         endsWithRecords = log.endsWithRecords();
+        syncedPositions = new SyncedPositionWriter(tasks, new SyncedPositionFile(fileSystem, layout));
+        syncedPositions.recordPosition(durablePosition);
         releaseSegments();
         loop.scheduleRepeatedly(settings.maintenanceIntervalNanos(), this::terminateIdleLog);
     }
@@ -188,6 +191,9 @@ public final class NodeLog {
                 commit.deliver();
             }
         }
+        if (endsWithRecords) {
+            syncedPositions.recordPosition(endPosition);
+        }
         long delayNanos =
                 isFrameFull() ? 0 : pacer.recordSync(startNanos, loop.getClock().getMonotonicNanos());
         if (delayNanos > 0) {
@@ -222,7 +228,9 @@ public final class NodeLog {
     private CompletableFuture<Void> close() {
         return tasks.pollUntil(() -> {
                     terminateIdleLog();
-                    return !isActive.get() || tasks.isStopped() || tasks.isWaitingForSpace();
+                    return (!isActive.get() && syncedPositions.isUpToDate())
+                            || tasks.isStopped()
+                            || tasks.isWaitingForSpace();
                 })
                 .thenCompose(_ -> {
                     tasks.stop();
@@ -230,6 +238,7 @@ public final class NodeLog {
                 })
                 .thenCompose(_ -> {
                     segments.close();
+                    syncedPositions.close();
                     return tasks.awaitIdle();
                 });
     }

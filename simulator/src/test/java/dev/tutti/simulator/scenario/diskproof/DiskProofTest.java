@@ -18,10 +18,12 @@ import dev.tutti.replication.request.RequestFailure;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.scenario.Scenario;
+import dev.tutti.testkit.junit.ExpectedFailure;
 import dev.tutti.testkit.simulation.SimulatedDisk;
 import dev.tutti.testkit.simulation.SimulatedMachine;
 import java.time.Duration;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -258,6 +260,32 @@ class DiskProofTest {
     }
 
     @Test
+    void confirmsNoDiskAsNotRestoredWhoseLogHasLostItsEnd() {
+        formCluster(3, false);
+        isolate(attester);
+        SimulatedDisk disk = restored.getMachine().getDisk();
+        SimulatedDisk.Image before = disk.createImage();
+        scenario.writeOnlyTo(List.of(restored, holder), key, scenario.createValue(0, 2));
+        scenario.simulation.runFor(Duration.ofMillis(150));
+        scenario.cluster.getNodes().forEach(node -> node.getMachine().losePower());
+        SimulatedDisk.Image after = disk.createImage();
+        var files = new TreeMap<>(after.files());
+        files.replaceAll((file, content) ->
+                file.toString().endsWith(".wal") ? before.files().getOrDefault(file, content) : content);
+        disk.restore(new SimulatedDisk.Image(after.directories(), files, after.copyId()));
+        attester.start();
+        startRestoredWith(restored, attester);
+
+        List.of(restored, attester)
+                .forEach(node -> scenario.simulation.await(
+                        node.call(dataNode -> dataNode.trustDisk(DiskOverride.Mode.NOT_RESTORED))));
+
+        assertThat(getReadiness(restored)).isEqualTo(ReadReadiness.NOT_READY);
+        holder.start();
+        healAndRequireWrite();
+    }
+
+    @Test
     void answersAfterRepeatedProcessRestartsButNotAfterRebootWhileReplicaIsDownByDefault() {
         formCluster(3, false);
         stopAllAndStartTwo(SimulatedMachine::killProcess);
@@ -353,15 +381,50 @@ class DiskProofTest {
     /** The assumption in docs/reference/guarantees.md: each running node has the state that it has after a process restart. */
     @Test
     void acceptsImageRestoredWithItsMarkerIfNoReachablePeerHasLaterPosition() {
+        startImageWithMarkerBesideStalePeer();
+
+        assertThat(getReadiness(restored)).isEqualTo(ReadReadiness.PROVISIONAL);
+        holder.start();
+        healAndRequireWrite();
+    }
+
+    @Test
+    @ExpectedFailure("readiness of a replica that lacks an acknowledged write")
+    void answersNoReadFromImageRestoredWithItsMarker() {
+        startImageWithMarkerBesideStalePeer();
+
+        assertThat(getReadiness(restored))
+                .as("readiness of a replica that lacks an acknowledged write")
+                .isEqualTo(ReadReadiness.NOT_READY);
+    }
+
+    @Test
+    @ExpectedFailure("readiness of a replica that lacks an acknowledged write")
+    void answersNoReadAfterAllReplicasAreRolledBackTogether() {
+        formCluster(3, false);
+        List<SimulatedNode> nodes = scenario.cluster.getNodes();
+        List<SimulatedDisk.Image> images = nodes.stream()
+                .map(node -> node.getMachine().getDisk().createImage())
+                .toList();
+        scenario.writeToAll(key, scenario.createValue(0, 2));
+        for (int index = 0; index < nodes.size(); index++) {
+            nodes.get(index).getMachine().losePower();
+            nodes.get(index).getMachine().getDisk().restore(images.get(index));
+        }
+        nodes.forEach(SimulatedNode::start);
+        scenario.simulation.runFor(SETTLE_TIME);
+
+        assertThat(getReadiness(restored))
+                .as("readiness of a replica that lacks an acknowledged write")
+                .isEqualTo(ReadReadiness.NOT_READY);
+    }
+
+    private void startImageWithMarkerBesideStalePeer() {
         formCluster(3, false);
         isolate(attester);
         restoreWithMarkerAfter(() -> scenario.writeOnlyTo(List.of(restored, holder), key, scenario.createValue(0, 2)));
         attester.start();
         startRestoredWith(restored, attester);
-
-        assertThat(getReadiness(restored)).isEqualTo(ReadReadiness.PROVISIONAL);
-        holder.start();
-        healAndRequireWrite();
     }
 
     /** Copies the disk and the marker, runs lostStep, kills all nodes and restores both copies. */
