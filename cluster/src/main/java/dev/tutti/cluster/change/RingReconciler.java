@@ -7,6 +7,7 @@ import dev.tutti.cluster.metadata.RangeTable;
 import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.cluster.placement.AcceptorSelector;
 import dev.tutti.cluster.placement.RingPlanner;
+import dev.tutti.cluster.version.ClusterFeature;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -96,11 +97,17 @@ record RingReconciler(MetadataBuilder builder) {
 
     /** A node whose join is running is a learner in a new keyspace too, so that it can still die or be cancelled. */
     private ReplicaSet placeNewRange(KeyspaceMetadata keyspace, int[] settled, int[] target) {
-        boolean hasLearners = settled.length == keyspace.replication().factor()
-                && Arrays.stream(settled).allMatch(nodeId -> hasState(nodeId, NodeState.NORMAL))
-                && Arrays.stream(target).anyMatch(nodeId -> hasState(nodeId, NodeState.JOINING));
-        int[] current = hasLearners ? settled : target;
-        return ReplicaSet.of(current, current, builder.epoch).withTarget(target, builder.epoch, hasLearners);
+        boolean mayHaveLearners = target.length == keyspace.replication().factor()
+                && Arrays.stream(target).anyMatch(nodeId -> hasState(nodeId, NodeState.JOINING))
+                && (builder.isEnabled(ClusterFeature.LEARNERS_BESIDE_DEPARTURES)
+                        || (settled.length == target.length
+                                && Arrays.stream(settled).allMatch(nodeId -> hasState(nodeId, NodeState.NORMAL))));
+        int[] current = mayHaveLearners
+                ? new InitialReplicaSelector(builder)
+                        .selectReplicas(settled, target)
+                        .orElse(target)
+                : target;
+        return ReplicaSet.of(current, current, builder.epoch).withTarget(target, builder.epoch, mayHaveLearners);
     }
 
     private boolean hasState(int nodeId, NodeState state) {

@@ -25,6 +25,8 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RingChangeTest {
     private static final int JOINER_ID = 7;
@@ -121,6 +123,37 @@ class RingChangeTest {
 
         assertThat(cancelled.getNodes()).isEqualTo(stable.getNodes());
         assertThat(completeMoves(created).requireNode(JOINER_ID).state()).isEqualTo(NodeState.NORMAL);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"LEAVING, 1", "LEAVING, 3", "REMOVING, 3", "NORMAL, 5"})
+    void makesJoinersLearnersOfKeyspaceCreatedBesideDepartureOrWithHigherFactor(NodeState state, int factor) {
+        List<Integer> joinerIds = List.of(7, 8, 9);
+        ClusterMetadata base = join(stable, createCandidate(7, 0), createCandidate(8, 1), createCandidate(9, 2));
+        if (state == NodeState.LEAVING) {
+            base = apply(base, new RingChange.Decommission(1));
+        } else if (state == NodeState.REMOVING) {
+            base = applyWithDownNodes(base, List.of(1), new RingChange.RemoveNode(1));
+        }
+
+        ClusterMetadata created = applyWithDownNodes(base, joinerIds, createKeyspace("other", factor));
+
+        assertThat(created.getKeyspaces().stream()
+                        .flatMap(keyspace -> keyspace.replicaSets().streamValues()))
+                .allSatisfy(replicas -> assertThat(replicas.streamGroups())
+                        .allSatisfy(group -> assertThat(group).doesNotContain(7, 8, 9)));
+        assertThat(created.getKeyspace("other").replicaSets().streamValues()).allSatisfy(replicas -> {
+            assertThat(replicas.current()).hasSize(factor).doesNotHaveDuplicates();
+            assertThat(Arrays.stream(replicas.current())
+                            .map(nodeId -> nodeId % 3)
+                            .distinct())
+                    .hasSize(Math.min(3, factor));
+        });
+        assertThat(completeMoves(created).getNodes()).allMatch(node -> node.state() == NodeState.NORMAL);
+        MetadataChange[] cancellations =
+                joinerIds.stream().map(RingChange.CancelMove::new).toArray(MetadataChange[]::new);
+        assertThat(applyWithDownNodes(created, joinerIds, cancellations).getNodes())
+                .noneMatch(node -> joinerIds.contains(node.id()));
     }
 
     @Test
