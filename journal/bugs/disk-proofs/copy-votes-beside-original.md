@@ -11,7 +11,7 @@ but the original goes on voting.
 **Fix.** Until an epoch records its address, an acceptor votes only if all other acceptors have answered and those that are free
 to vote are no majority. That is the case in which most acceptors have moved, and nobody else could record it.
 
-**Limits.** Two cases remain, because the copy must then vote and cannot tell a dead original from an unreachable one: it is the
+**Limits.** Two cases remained, and [were narrowed later](copy-of-only-acceptor-votes.md). This entry claimed that the copy must then vote and cannot tell a dead original from an unreachable one: it is the
 only acceptor; or the others have just restarted, and the original reaches them but not the copy.
 
 **Cost.** With one of three acceptors down, a second one that changes its address waits for it, its replacement or `trust-disk`,

@@ -9,6 +9,7 @@ import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.cluster.metadata.Replication;
+import dev.tutti.testkit.junit.ExpectedFailure;
 import dev.tutti.testkit.simulation.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
@@ -189,6 +190,71 @@ class RelocationTest {
 
         assertThat(cluster.simulation.await(copy.relocatingMember.getStatus()).isAcceptorFenced())
                 .isTrue();
+    }
+
+    @Test
+    void keepsCopyFromVotingWhileOtherAcceptorsRecoverTheirVotes() {
+        TestCluster cluster = TestCluster.start(3);
+        Node original = cluster.get(1);
+        Node copy = cluster.addNode(original.rack);
+        copy.machine.getDisk().restore(original.machine.getDisk().createImage());
+        List<Node> others = List.of(cluster.get(0), cluster.get(2));
+        var network = cluster.simulation.getNetwork();
+        network.partition(List.of(original.getAddress()), List.of(copy.getAddress()));
+        // The restarted acceptors stay fenced, because they cannot ask each other.
+        network.partition(
+                List.of(others.getFirst().getAddress()),
+                List.of(others.getLast().getAddress()));
+        others.forEach(node -> node.machine.losePower());
+        others.forEach(Node::start);
+
+        copy.start();
+        cluster.simulation.runFor(TIMEOUT);
+
+        assertThat(cluster.simulation.await(copy.relocatingMember.getStatus()).isAcceptorFenced())
+                .isTrue();
+        original.machine.losePower();
+        network.heal();
+        cluster.waitUntilFormed(TIMEOUT);
+    }
+
+    @Test
+    void refusesCopyOfOnlyAcceptorUntilOriginalIsConfirmedStopped() {
+        TestCluster cluster = TestCluster.start(2);
+        Node original = cluster.getAcceptors(cluster.get(0)).getFirst();
+        Node copy = cluster.addNode(original.rack);
+        copy.confirmations = OperatorConfirmations.NONE;
+        copy.machine.getDisk().restoreFiles(original.machine.getDisk().createImage());
+        cluster.isolate(List.of(original));
+
+        assertThat(cluster.waitForFailure(copy.start().startup)).hasMessageContaining("--node-is-stopped");
+
+        List.of(original, copy).forEach(node -> node.machine.losePower());
+        copy.confirmations = new OperatorConfirmations(true, false);
+        copy.start();
+        cluster.waitUntilFormed(TIMEOUT);
+    }
+
+    @Test
+    @ExpectedFailure("acceptors that may vote")
+    void keepsBlockLevelCloneOfOnlyAcceptorFromVotingBesideOriginal() {
+        TestCluster cluster = TestCluster.start(2);
+        Node original = cluster.getAcceptors(cluster.get(0)).getFirst();
+        Node clone = cluster.addNode(original.rack);
+        clone.confirmations = OperatorConfirmations.NONE;
+        clone.machine.getDisk().restore(original.machine.getDisk().createImage());
+        cluster.isolate(List.of(original));
+
+        clone.start();
+        cluster.simulation.runFor(TIMEOUT);
+
+        assertThat(List.of(original, clone))
+                .filteredOn(node -> node.isServing()
+                        && !cluster.simulation
+                                .await(node.getService().getStatus())
+                                .isAcceptorFenced())
+                .as("acceptors that may vote")
+                .hasSizeLessThan(2);
     }
 
     private static void moveDisks(List<Node> sources, List<Node> targets) {

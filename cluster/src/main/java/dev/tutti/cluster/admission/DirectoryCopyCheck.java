@@ -11,12 +11,14 @@ import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.core.runtime.WorkClass;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a copy of a data directory at a new address if no peer can fence its original. In a range with other replicas,
  * the copy counts only once they have all applied the new address. Without any, both processes would serve the range.
+ * Likewise a copy of the only metadata acceptor and its original would each decide the next epoch.
  */
 public final class DirectoryCopyCheck {
     /** @param storedIdentity the file identity that {@code identity} had at the last start; null if unknown */
@@ -52,13 +54,14 @@ public final class DirectoryCopyCheck {
     private static void requireSameAddressOrPeers(NodeStartup.Result startup) {
         ClusterMetadata metadata = startup.log().getMetadata();
         NodeInfo node = startup.localNode();
-        boolean lacksPeer = metadata.getNodes().size() == 1
+        boolean lacksPeer = metadata.getAcceptorIds().equals(List.of(node.id()))
                 || metadata.countRanges(replicas -> replicas.current().length == 1 && replicas.isCurrent(node.id()))
                         > 0;
         if (lacksPeer && !node.address().equals(startup.candidate().address())) {
-            throw new MembershipException("this data directory is a copy, and has ranges without another replica that"
-                    + " could fence its original: "
-                    + OperatorConfirmations.describeMissingStopConfirmation(node.address()));
+            throw new MembershipException(
+                    "this data directory is a copy, and has ranges or metadata votes without another"
+                            + " replica that could fence its original: "
+                            + OperatorConfirmations.describeMissingStopConfirmation(node.address()));
         }
     }
 }

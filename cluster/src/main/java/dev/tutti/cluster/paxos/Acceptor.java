@@ -371,7 +371,11 @@ public final class Acceptor {
         if (!base.requireNode(context.localNodeId())
                 .address()
                 .equals(context.rpc().getLocalEndpoint().address())) {
-            return AcceptorFence.mayVoteAtNewAddress(acceptorCount, lostCount, responses);
+            long unmovedCount = responses.stream()
+                    .map(response -> base.requireNode(response.acceptorId()))
+                    .filter(peer -> context.addresses().getAddress(peer).equals(peer.address()))
+                    .count();
+            return AcceptorFence.mayVoteAtNewAddress(acceptorCount, lostCount, unmovedCount, responses);
         }
         if (AcceptorFence.coversEveryMajority(acceptorCount, lostCount, responses)) {
             return true;

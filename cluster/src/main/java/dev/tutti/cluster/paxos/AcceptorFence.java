@@ -55,10 +55,15 @@ final class AcceptorFence {
 
     /**
      * Returns whether an acceptor may vote before an epoch records its address. It may be a copy whose original still
-     * votes, so it does only if all others have responded and have no majority without it.
+     * votes, so it does only if all others have responded, and those at their recorded addresses are no majority. It does
+     * not matter whether they are fenced, since they recover their votes without a vote of this one.
+     *
+     * @param unmovedCount how many of peerResponses are from recorded addresses
      */
-    static boolean mayVoteAtNewAddress(int acceptorCount, long lostCount, List<VoteResponse> peerResponses) {
+    static boolean mayVoteAtNewAddress(
+            int acceptorCount, long lostCount, long unmovedCount, List<VoteResponse> peerResponses) {
         return coversEveryMajority(acceptorCount, lostCount, peerResponses)
+                && !isMajority(unmovedCount, acceptorCount)
                 && !isMajority(countUnfenced(peerResponses), acceptorCount);
     }
 
