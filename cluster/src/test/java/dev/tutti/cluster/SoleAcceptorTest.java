@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tutti.cluster.TestCluster.Node;
 import dev.tutti.cluster.change.ChangeFailedException.Reason;
 import dev.tutti.cluster.change.RingChange;
+import dev.tutti.testkit.junit.ExpectedFailure;
 import dev.tutti.testkit.simulation.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
@@ -176,16 +177,19 @@ class SoleAcceptorTest {
                 .isTrue();
     }
 
-    /** The documented limit: the node has the same disk, settings and messages as after an ordinary reboot. */
+    /** The node has the same disk, settings and messages as after an ordinary reboot. */
     @Test
-    void confirmsEpochFromImageOfSoleSeedThatWasAlone() {
+    @ExpectedFailure("confirmation of an obsolete epoch")
+    void confirmsNoEpochFromImageOfSoleSeedThatWasAlone() {
         startCluster(1, 1);
         SimulatedDisk.Image image = founder.machine.getDisk().createImage();
         startJoiner();
         startJoiner();
         cluster.waitUntilFormed(TIMEOUT);
 
-        assertThat(confirmEpoch(restoreFounder(image))).isTrue();
+        assertThat(confirmEpoch(restoreFounder(image)))
+                .as("confirmation of an obsolete epoch")
+                .isFalse();
     }
 
     private void startCluster(long seed, int nodeCount) {

@@ -14,6 +14,7 @@ import dev.tutti.simulator.model.Cell;
 import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.simulator.statement.CqlClient;
 import dev.tutti.simulator.statement.CqlResponse;
+import dev.tutti.testkit.junit.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -117,6 +118,17 @@ class ClientClockTest {
         scenario.simulation.runFor(Duration.ofSeconds(2));
         scenario.executeStatement(otherClient, INSERT_SECOND);
         assertThat(scenario.executeStatement(otherClient, SELECT)).containsExactly(2);
+    }
+
+    @Test
+    @ExpectedFailure("the value of the later write")
+    void returnsWriteThatFollowsWriteOfSlightlyFastClient() {
+        assertThat(execute(QUORUM, INSERT_FIRST, 1_500).error()).isNull();
+        scenario.executeStatement(otherClient, INSERT_SECOND);
+
+        assertThat(scenario.executeStatement(otherClient, SELECT))
+                .as("the value of the later write")
+                .containsExactly(2);
     }
 
     @Test

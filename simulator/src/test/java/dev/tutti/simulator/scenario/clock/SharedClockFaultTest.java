@@ -15,6 +15,7 @@ import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.simulator.statement.CqlClient;
 import dev.tutti.simulator.statement.CqlResponse;
 import dev.tutti.simulator.statement.FrontEnds;
+import dev.tutti.testkit.junit.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -230,6 +231,24 @@ class SharedClockFaultTest {
         scenario.simulation.runFor(error);
         execute(scenario, client, "INSERT INTO music.pairs (key, value) VALUES (1, 3)");
         assertThat(execute(scenario, client, "SELECT value FROM music.pairs")).containsExactly(3);
+    }
+
+    @Test
+    @ExpectedFailure("the value of the later write")
+    void returnsWriteThatFollowsWriteUnderFastClocks() {
+        var scenario = new Scenario(1, 3, 3);
+        CqlClient client = new FrontEnds(scenario.cluster).connect(scenario.getNode(0), 0, FrontEnds.ADMINISTRATOR);
+        execute(scenario, client, "CREATE TABLE music.pairs (key int PRIMARY KEY, value int)");
+        int value = 0;
+        for (Duration error : List.of(Duration.ofMinutes(2), Duration.ZERO)) {
+            setClockError(scenario.cluster.getNodes(), error);
+            scenario.simulation.runFor(RECOVERY_LIMIT);
+            execute(scenario, client, "INSERT INTO music.pairs (key, value) VALUES (1, " + ++value + ")");
+        }
+
+        assertThat(execute(scenario, client, "SELECT value FROM music.pairs"))
+                .as("the value of the later write")
+                .containsExactly(value);
     }
 
     private static List<Integer> execute(Scenario scenario, CqlClient client, String text) {
