@@ -23,7 +23,7 @@ of a probe. This replaces the wait of three intervals that every node of a clust
 
 **`cluster.auto_found`** keeps the first seed's automatic founding for tests and the warm-up. Nothing stops a second cluster there any more, so it is off by default.
 
-**What remains.** An operator who runs the command on wiped seeds that are cut off gets what was asked for. `cluster start` founds only if no node's directory has metadata.
+**What remains.** An operator who runs the command on wiped seeds that are cut off gets what was asked for, [unless the founder's marker has survived](../bugs/membership/founding-beside-paused-member.md). `cluster start` founds only if no node's directory has metadata.
 
 **Tests.** `FoundingTest` in `cluster` has 50 seeds of concurrent requests with shuffled seed lists and power losses. The one in `integration-tests` sends two commands at once to a secure cluster.
 Every simulator run founds by request, a random fault repeats the request on all nodes, and the checker fails on a second cluster id.

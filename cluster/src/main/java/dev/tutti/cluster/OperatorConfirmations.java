@@ -3,8 +3,9 @@ package dev.tutti.cluster;
 /**
  * What the operator has confirmed for this start of a node.
  *
- * @param isNodeStopped whether the node that this one replaces, or whose directory it has a copy of, is stopped. It
- *     lets this node take over. Off, because a node that is only cut off goes on serving; turn it on once that process
+ * @param isNodeStopped whether the node that this one replaces, or whose directory it has a copy of, is stopped; for a
+ *     founder, the members of its former cluster. It lets this node take over.
+ *     Off, because a node that is only cut off goes on serving; turn it on once that process
  *     cannot run. See journal/design/declaring-a-node-dead.md
  * @param acceptsDataLoss whether a replacement may proceed although it could lose writes acknowledged at QUORUM. Off
  *     because of that loss; turn it on only if the data is lost for good. The same journal entry applies

@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.TestCluster.Node;
 import dev.tutti.cluster.change.RingChange;
+import dev.tutti.testkit.junit.ExpectedFailure;
+import dev.tutti.testkit.simulation.SimulatedMachine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -145,6 +149,80 @@ class FoundingTest {
         cluster.nodes.stream().skip(1).forEach(node -> node.machine.losePower());
         cluster.runForSeconds(11);
         assertThat(requestFounding(seed)).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false"})
+    void foundsNoSecondClusterWhileSurvivingMemberIsUnresponsive(boolean autoFound, boolean isCutOff) {
+        Node survivor = startClusterWithMarkers();
+        if (isCutOff) {
+            cluster.isolate(List.of(survivor));
+        } else {
+            survivor.process.pause();
+        }
+        cluster.autoFound = autoFound;
+        restartSeedsEmpty(SimulatedMachine::killProcess);
+
+        assertThat(repeatFoundingRequest()).isFalse();
+        assertThat(getWaitCause(cluster.get(0))).contains("10.0.0.4 does not answer", "--node-is-stopped");
+
+        cluster.simulation.getNetwork().heal();
+        survivor.process.resume();
+        assertThat(repeatFoundingRequest()).isFalse();
+        assertThat(getWaitCause(cluster.get(0))).contains("already exists");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"stopped", "emptied", "confirmed"})
+    void foundsNewClusterOnceFormerMemberIsGone(String state) {
+        Node survivor = startClusterWithMarkers();
+        survivor.machine.killProcess();
+        if (state.equals("emptied")) {
+            eraseDisk(survivor).start();
+        } else if (state.equals("confirmed")) {
+            cluster.isolate(List.of(survivor));
+            cluster.get(0).confirmations = new OperatorConfirmations(true, false);
+        }
+        restartSeedsEmpty(SimulatedMachine::killProcess);
+
+        assertThat(repeatFoundingRequest()).isTrue();
+    }
+
+    @Test
+    @ExpectedFailure("a second cluster is founded")
+    void foundsNoSecondClusterOnRebootedSeedsWhileSurvivingMemberIsPaused() {
+        startClusterWithMarkers().process.pause();
+        restartSeedsEmpty(SimulatedMachine::losePower);
+
+        assertThat(repeatFoundingRequest()).as("a second cluster is founded").isFalse();
+    }
+
+    /** Returns the only member that is no seed. */
+    private Node startClusterWithMarkers() {
+        cluster = new TestCluster(1, 4, 16);
+        for (Node node : cluster.nodes) {
+            node.hasMarker = true;
+            node.confirmations = OperatorConfirmations.NONE;
+        }
+        cluster.startAll().autoFound = false;
+        return cluster.get(3);
+    }
+
+    private void restartSeedsEmpty(Consumer<SimulatedMachine> stopAction) {
+        List<Node> seeds = cluster.nodes.subList(0, 3);
+        seeds.forEach(seed -> stopAction.accept(seed.machine));
+        seeds.forEach(seed -> seed.machine.getDisk().erase());
+        seeds.forEach(Node::start);
+        cluster.runForSeconds(1);
+    }
+
+    /** Returns whether the first seed has founded a cluster. */
+    private boolean repeatFoundingRequest() {
+        for (int step = 0; step < 300; step++) {
+            var _ = cluster.get(0).seedClient.requestFounding();
+            cluster.simulation.runFor(Duration.ofMillis(100));
+        }
+        return cluster.get(0).isServing();
     }
 
     private void startEmptyNodes(int nodeCount) {

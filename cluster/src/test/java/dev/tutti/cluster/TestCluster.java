@@ -12,11 +12,14 @@ import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.bytes.Cbor;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.core.runtime.Rpc;
 import dev.tutti.testkit.simulation.SimulatedMachine;
 import dev.tutti.testkit.simulation.SimulatedProcess;
 import dev.tutti.testkit.simulation.Simulation;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,6 +35,7 @@ import java.util.function.Predicate;
 /** Simulated members without data. Fails the test if two of them ever publish different content for one epoch. */
 final class TestCluster {
     static final Path DIRECTORY = Path.of("/data/cluster");
+    private static final Path MARKER_FILE = Path.of("/memory/marker");
     private static final int SEED_COUNT = 3;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
@@ -40,6 +44,7 @@ final class TestCluster {
         String rack;
         int protocolVersion = ClusterSettings.DEFAULT.maxProtocolVersion();
         boolean trustsTimedDiskProofs;
+        boolean hasMarker;
         OperatorConfirmations confirmations = new OperatorConfirmations(true, false);
         SimulatedProcess process;
         CompletableFuture<ClusterService> startup = new CompletableFuture<>();
@@ -78,14 +83,7 @@ final class TestCluster {
             startup = Futures.callOn(
                             loop,
                             () -> ClusterMember.start(
-                                    loop,
-                                    rpc,
-                                    fileSystem,
-                                    DIRECTORY,
-                                    DiskMarker.createVolatile(),
-                                    nodeSettings,
-                                    2,
-                                    this))
+                                    loop, rpc, fileSystem, DIRECTORY, openMarker(), nodeSettings, 2, this))
                     .thenApply(service -> {
                         recordEpoch(service.getMetadata());
                         service.addMetadataListener(TestCluster.this::recordEpoch);
@@ -95,6 +93,18 @@ final class TestCluster {
                         return service;
                     });
             return this;
+        }
+
+        private DiskMarker openMarker() {
+            try {
+                FileSystem memory = machine.getMemoryDisk().mount();
+                memory.createDirectories(MARKER_FILE.getParent());
+                return hasMarker
+                        ? DiskMarker.open(memory, MARKER_FILE, machine.getKernelBootId())
+                        : DiskMarker.createVolatile();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
         }
 
         @Override

@@ -6,12 +6,17 @@ import dev.tutti.cluster.change.MetadataEditor;
 import dev.tutti.cluster.change.RingChange.Candidate;
 import dev.tutti.cluster.metadata.ClusterIdentity;
 import dev.tutti.core.bytes.Cbor;
+import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.core.runtime.Futures;
+import dev.tutti.core.runtime.Rpc;
+import dev.tutti.core.runtime.RpcException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -24,21 +29,40 @@ final class ClusterFounder {
     /** Lets an operator found a cluster this long after stopping the nodes of an obsolete one. */
     private static final double PROBE_EXPIRY_INTERVALS = 10;
 
+    private static final double CALL_TIMEOUT_INTERVALS = 2;
+
     private record EmptySeed(AdmissionResponse response, long receiptNanos) {}
 
     private final EventLoop loop;
+    private final Rpc rpc;
     private final ClusterSettings settings;
     private final Candidate candidate;
-    private final long startNanos;
+
+    /** The members of the cluster to which this machine belonged before it lost its disk, but for the seeds. */
+    private final List<String> formerMemberAddresses;
+
     private final Map<String, EmptySeed> emptySeedsByAddress = new TreeMap<>();
     private @Nullable String proberAddress;
     private long probeNanos;
+    private List<String> unresponsiveAddresses = List.of();
+    private long probeWaitStartNanos;
 
-    ClusterFounder(EventLoop loop, ClusterSettings settings, Candidate candidate) {
+    ClusterFounder(
+            EventLoop loop,
+            Rpc rpc,
+            ClusterSettings settings,
+            Candidate candidate,
+            List<String> formerMemberAddresses) {
         this.loop = loop;
+        this.rpc = rpc;
         this.settings = settings;
         this.candidate = candidate;
-        startNanos = getNowNanos();
+        this.formerMemberAddresses = formerMemberAddresses.stream()
+                .filter(address -> !settings.confirmations().isNodeStopped()
+                        && !address.equals(candidate.address())
+                        && !settings.seeds().contains(address))
+                .toList();
+        probeWaitStartNanos = getNowNanos();
     }
 
     List<String> getSeeds() {
@@ -61,9 +85,55 @@ final class ClusterFounder {
         probeNanos = getNowNanos();
     }
 
-    /** Returns whether {@link #findExistingCluster} would know of a cluster that can reach this node. */
+    /** Finds the former members that could not probe this node although they may be running. */
+    CompletableFuture<Void> callFormerMembers() {
+        return Futures.collect(formerMemberAddresses.stream()
+                        .map(address -> isUnresponsive(address)
+                                .thenApply(
+                                        isUnresponsive -> Optional.of(address).filter(_ -> isUnresponsive)))
+                        .toList())
+                .thenAccept(addresses -> {
+                    List<String> previous = unresponsiveAddresses;
+                    unresponsiveAddresses =
+                            addresses.stream().flatMap(Optional::stream).toList();
+                    if (!previous.isEmpty()) {
+                        probeWaitStartNanos = getNowNanos();
+                    }
+                });
+    }
+
+    /** Any response will do, so the method is one without an effect. */
+    private CompletableFuture<Boolean> isUnresponsive(String address) {
+        return rpc.call(
+                        Endpoint.ofControl(address),
+                        AdmissionProtocol.CONFIRM_DISK,
+                        candidate.diskId(),
+                        settings.toNanos(CALL_TIMEOUT_INTERVALS))
+                .handle((_, failure) -> failure != null
+                        && !(Futures.unwrap(failure) instanceof RpcException exception && exception.isResponse())
+                        && !rpc.isConnectionRefused(address));
+    }
+
+    Optional<String> findUnresponsiveMember() {
+        return unresponsiveAddresses.stream()
+                .findFirst()
+                .map(
+                        address ->
+                                "the cluster may still exist: this node was a member before it lost its disk, and the member "
+                                        + address
+                                        + " does not answer. Make it reachable, and start this node with --replace and --seeds "
+                                        + address
+                                        + ". If that cluster is obsolete, stop its nodes and start this one with --node-is-stopped");
+    }
+
+    /**
+     * Returns whether {@link #findExistingCluster} would know of a cluster that can reach this node, or of the one to which
+     * it belonged. An automatic founding waits only for the latter.
+     */
     boolean hasWaitedForProbes() {
-        return getNowNanos() - startNanos >= settings.toNanos(PROBE_WAIT_INTERVALS);
+        return (isAutomatic() && formerMemberAddresses.isEmpty())
+                || (unresponsiveAddresses.isEmpty()
+                        && getNowNanos() - probeWaitStartNanos >= settings.toNanos(PROBE_WAIT_INTERVALS));
     }
 
     Optional<String> findExistingCluster() {

@@ -119,7 +119,13 @@ public final class NodeStartup {
                 .write(Cbor.encode(identity))
                 .thenCompose(_ -> {
                     var seedClient = new SeedClient(
-                            loop, rpc, settings, createCandidate(identity), identity.clusterId(), evidence);
+                            loop,
+                            rpc,
+                            settings,
+                            createCandidate(identity),
+                            identity.clusterId(),
+                            evidence,
+                            FormerMembers.readAddresses(marker));
                     listener.handleSeedWait(seedClient);
                     return seedClient.obtainSnapshot();
                 })
@@ -138,6 +144,8 @@ public final class NodeStartup {
         NodeInfo node = requireMember(metadata, candidate);
         EpochEvidence evidence = loadEvidence(stored, identity, marker);
         evidence.trackEpochs(log);
+        FormerMembers.recordAddresses(marker, metadata);
+        log.addListener(next -> FormerMembers.recordAddresses(marker, next));
         var refusal = new RefusalRecord(loop, fileSystem, directory, stored.refusedEpoch(), marker);
         boolean isNewDisk = stored.identity().content() == null;
         if (identity.clusterId() != null) {

@@ -65,7 +65,8 @@ public final class SeedClient {
             ClusterSettings settings,
             Candidate candidate,
             @Nullable UUID formerClusterId,
-            EpochEvidence evidence) {
+            EpochEvidence evidence,
+            List<String> formerMemberAddresses) {
         this.loop = loop;
         this.rpc = rpc;
         this.settings = settings;
@@ -77,7 +78,7 @@ public final class SeedClient {
                 settings.replacedAddress(),
                 formerClusterId,
                 settings.confirmations().acceptsDataLoss());
-        founder = new ClusterFounder(loop, settings, candidate);
+        founder = new ClusterFounder(loop, rpc, settings, candidate, formerMemberAddresses);
         otherSeeds = new ArrayList<>(settings.seeds());
         otherSeeds.removeIf(candidate.address()::equals);
         Collections.shuffle(otherSeeds, loop.getRandom());
@@ -168,7 +169,11 @@ public final class SeedClient {
         CompletableFuture<Boolean> passRequest = foundingRequest;
         foundingRequest = null;
         isFounding = isNewNode() && (passRequest != null || founder.isAutomatic());
-        loop.requireSuccess(askSeeds(0, null).thenAccept(obstacle -> endPass(obstacle, passRequest)));
+        loop.requireSuccess(askSeeds(0, null)
+                .thenCompose(obstacle -> obstacle.isEmpty() && isNewNode() && !result.isDone()
+                        ? founder.callFormerMembers().thenApply(_ -> obstacle)
+                        : CompletableFuture.completedFuture(obstacle))
+                .thenAccept(obstacle -> endPass(obstacle, passRequest)));
     }
 
     /** Completes with the reason of a seed that is not empty, or with empty if all are. */
@@ -213,10 +218,7 @@ public final class SeedClient {
             return;
         }
         Optional<String> refusal = obstacle.isPresent() ? Optional.empty() : findFoundingRefusal();
-        if (isFounding
-                && obstacle.isEmpty()
-                && refusal.isEmpty()
-                && (founder.isAutomatic() || founder.hasWaitedForProbes())) {
+        if (isFounding && obstacle.isEmpty() && refusal.isEmpty() && founder.hasWaitedForProbes()) {
             result.complete(founder.foundCluster());
             return;
         }
@@ -256,6 +258,7 @@ public final class SeedClient {
 
     private String describeEmptySeeds() {
         return findExistingCluster()
+                .or(founder::findUnresponsiveMember)
                 .orElse("this node and its seeds " + founder.getSeeds() + " are empty. For a new cluster, run"
                         + " `tutti found --host " + founder.getSeeds().getFirst() + "` once. If the cluster exists,"
                         + " name a member in --seeds instead");

@@ -38,12 +38,12 @@ public final class Rpc {
             try {
                 future.complete(decodeRemainder(payload, method.responseType()));
             } catch (MalformedDataException e) {
-                fail("returned a malformed response: " + e.getMessage());
+                fail("returned a malformed response: " + e.getMessage(), true);
             }
         }
 
-        void fail(String reason) {
-            future.completeExceptionally(new RpcException(method.name() + " at " + target + " " + reason));
+        void fail(String reason, boolean isResponse) {
+            future.completeExceptionally(new RpcException(method.name() + " at " + target + " " + reason, isResponse));
         }
     }
 
@@ -76,6 +76,11 @@ public final class Rpc {
         return transport.findCertificateFingerprint(address);
     }
 
+    /** See {@link Transport#isConnectionRefused}. */
+    public boolean isConnectionRefused(String address) {
+        return transport.isConnectionRefused(address);
+    }
+
     public <Q, R> void register(RpcMethod<Q, R> method, Handler<Q, R> handler) {
         Cbor.prepare(method.requestType());
         Cbor.prepare(method.responseType());
@@ -88,7 +93,7 @@ public final class Rpc {
         message.clear().writeLong(callId).writeSizedBytes(method.name().getBytes(UTF_8));
         boolean isSent = transport.send(target, MessageType.RPC_REQUEST, message.writeBytes(Cbor.encode(request)));
         Cancellable timeout = loop.schedule(
-                isSent ? timeoutNanos : 0, () -> failCall(callId, isSent ? "timed out" : "is unreachable"));
+                isSent ? timeoutNanos : 0, () -> failCall(callId, isSent ? "timed out" : "is unreachable", false));
         var future = new CompletableFuture<R>();
         calls.put(callId, new Call<>(target, method, future, timeout));
         return future;
@@ -133,7 +138,7 @@ public final class Rpc {
             if (reason.equals(LargeResponses.FAILURE_REASON)) {
                 fetchLargeResponse(callId);
             } else {
-                failCall(callId, "failed: " + reason);
+                failCall(callId, "failed: " + reason, true);
             }
             return;
         }
@@ -155,7 +160,7 @@ public final class Rpc {
             if (failure == null) {
                 call.complete(payload);
             } else {
-                call.fail("failed: " + describeFailure(failure));
+                call.fail("failed: " + describeFailure(failure), true);
             }
         });
     }
@@ -165,14 +170,14 @@ public final class Rpc {
                 .filter(entry -> entry.getValue().target().equals(target))
                 .map(Map.Entry::getKey)
                 .toList();
-        callIds.forEach(callId -> failCall(callId, "lost its connection"));
+        callIds.forEach(callId -> failCall(callId, "lost its connection", false));
     }
 
-    private void failCall(long callId, String reason) {
+    private void failCall(long callId, String reason, boolean isResponse) {
         Call<?> call = calls.remove(callId);
         if (call != null) {
             call.timeout().cancel();
-            call.fail(reason);
+            call.fail(reason, isResponse);
         }
     }
 

@@ -5,7 +5,19 @@ public final class RpcException extends RuntimeException {
 
     private static final long serialVersionUID = 1;
 
+    private final boolean isResponse;
+
     public RpcException(String message) {
+        this(message, false);
+    }
+
+    RpcException(String message, boolean isResponse) {
         super(message, null, false, false);
+        this.isResponse = isResponse;
+    }
+
+    /** Returns whether the target has answered with this failure, and so is running. */
+    public boolean isResponse() {
+        return isResponse;
     }
 }

@@ -40,6 +40,12 @@ public interface Transport {
     void addDisconnectListener(Consumer<Endpoint> listener);
 
     /**
+     * Returns whether the host at address refused the last attempt to connect, so that no node ran there. A node that is
+     * paused or cut off refuses nothing.
+     */
+    boolean isConnectionRefused(String address);
+
+    /**
      * Returns the SHA-256 hash, in hexadecimal, of the certificate that address has last presented in a handshake, or that this
      * node uses if address is its own. Empty without internode TLS.
      */

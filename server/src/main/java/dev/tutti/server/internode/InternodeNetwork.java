@@ -17,12 +17,15 @@ import dev.tutti.server.security.Tls;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ConnectTimeoutException;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -60,6 +63,8 @@ public final class InternodeNetwork {
 
     /** By address, that of the certificate in a peer's last handshake. The certificate names the address. */
     private final Map<String, String> peerFingerprints = new ConcurrentHashMap<>();
+
+    private final Set<String> refusingAddresses = ConcurrentHashMap.newKeySet();
 
     private volatile String clusterId = "";
     private volatile @Nullable Incompatibility lastIncompatibility;
@@ -124,6 +129,10 @@ public final class InternodeNetwork {
                 : Optional.ofNullable(peerFingerprints.get(nodeAddress));
     }
 
+    boolean isConnectionRefused(String nodeAddress) {
+        return refusingAddresses.contains(nodeAddress);
+    }
+
     private void recordPeerCertificate(Channel channel, Endpoint peer) {
         Tls.findPeerFingerprint(channel).ifPresent(fingerprint -> peerFingerprints.put(peer.address(), fingerprint));
     }
@@ -168,6 +177,11 @@ public final class InternodeNetwork {
         Channel channel = attempt.channel();
         Handshake request = createHandshake(transport.getLocalEndpoint(), target);
         var _ = attempt.addListener(_ -> {
+            if (attempt.cause() instanceof ConnectException && !(attempt.cause() instanceof ConnectTimeoutException)) {
+                refusingAddresses.add(target.address());
+            } else {
+                refusingAddresses.remove(target.address());
+            }
             if (attempt.isSuccess()) {
                 sendHandshake(channel, request);
             } else {

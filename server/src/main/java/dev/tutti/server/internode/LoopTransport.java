@@ -56,6 +56,11 @@ final class LoopTransport implements Transport {
     }
 
     @Override
+    public boolean isConnectionRefused(String address) {
+        return network.isConnectionRefused(address);
+    }
+
+    @Override
     public Optional<String> findCertificateFingerprint(String address) {
         return network.findCertificateFingerprint(address);
     }

@@ -119,10 +119,18 @@ public final class SimulatedNetwork {
     @Nullable
     SimulatedTransport findReachableTransport(Endpoint sender, Endpoint target) {
         SimulatedTransport transport = transports.get(target);
-        boolean isBlocked = !blockedLinks.isEmpty()
+        return transport == null || transport.isClosed() || isBlocked(sender, target) ? null : transport;
+    }
+
+    boolean isConnectionRefused(Endpoint sender, Endpoint target) {
+        SimulatedTransport transport = transports.get(target);
+        return !isBlocked(sender, target) && (transport == null || transport.refusesConnections());
+    }
+
+    private boolean isBlocked(Endpoint sender, Endpoint target) {
+        return !blockedLinks.isEmpty()
                 && !sender.address().equals(target.address())
                 && blockedLinks.contains(new Link(sender.address(), target.address()));
-        return transport == null || transport.isClosed() || isBlocked ? null : transport;
     }
 
     void send(Message message) {

@@ -100,6 +100,11 @@ final class SimulatedTransport implements Transport {
         disconnectListeners.add(listener);
     }
 
+    @Override
+    public boolean isConnectionRefused(String address) {
+        return network.isConnectionRefused(endpoint, Endpoint.ofControl(address));
+    }
+
     boolean isClosed() {
         return !process.isRunning();
     }
