@@ -102,6 +102,7 @@
 - [Query tracing](design/tracing.md)
 - [Monitoring that tells the truth](design/truthful-monitoring.md)
 - [Checking a TTL write's clock at the replicas](design/ttl-clock-check.md)
+- [Which rollbacks and clock errors no node can detect](design/undetectable-faults.md)
 - [Upgrades without a stop](design/upgrades.md)
 - [Frozen user-defined types](design/user-defined-types.md)
 - [Verifying copies under load](design/verify.md)
@@ -267,7 +268,9 @@
 
 - [A large response kept reading from an excluded replica](bugs/disk-proofs/bound-read-of-excluded-replica.md)
 - [A copy of a node and its original formed two quorums](bugs/disk-proofs/copy-and-original-form-two-quorums.md)
+- [A copy still voted as the only acceptor, or beside restarted ones](bugs/disk-proofs/copy-of-only-acceptor-votes.md)
 - [A copy of an acceptor voted beside its original](bugs/disk-proofs/copy-votes-beside-original.md)
+- [A log that was damaged up to its end passed for an interrupted write](bugs/disk-proofs/damaged-log-end.md)
 - [An acceptor with an old disk confirmed an exclusion to a damaged replica](bugs/disk-proofs/exclusion-confirmed-by-old-acceptor.md)
 - [A rebuilt replica accepted a coordinator that lacked an exclusion](bugs/disk-proofs/exclusion-unenforced-after-rebuild.md)
 - [An image from during a fill completed an obsolete read quorum](bugs/disk-proofs/filling-image-answers-reads.md)
@@ -366,9 +369,11 @@
 - [A starting node replicated with another cluster](bugs/membership/foreign-cluster-rounds-at-start.md)
 - [A node did not start if another user owned `cluster/`](bugs/membership/foreign-metadata-directory.md)
 - [A seed that had left founded a second cluster](bugs/membership/former-seed-founds-cluster.md)
+- [Wiped seeds founded a second cluster while the surviving member was paused](bugs/membership/founding-beside-paused-member.md)
 - [An acceptor's full disk kept another node's only copies unavailable](bugs/membership/full-acceptor-blocks-only-copies.md)
 - [A handover withheld whole partitions, and whole shards](bugs/membership/handover-withholds-whole-partitions.md)
 - [A joiner whose seeds had left waited indefinitely](bugs/membership/joiner-waits-for-departed-seeds.md)
+- [A keyspace that was created during a decommission had dead joiners as replicas](bugs/membership/joiners-vote-in-new-keyspace.md)
 - [Nodes with damaged metadata did not start beside each other, or beside full peers](bugs/membership/lost-metadata-not-supplied.md)
 - [The metadata grew with each moved range](bugs/membership/metadata-grows-with-moves.md)
 - [Metadata above 64 MiB reached no other node](bugs/membership/metadata-over-message-limit.md)

@@ -56,6 +56,10 @@ final class AdmissionProtocol {
             return new AdmissionResponse(verdict, reason, null, 0, List.of());
         }
 
+        static AdmissionResponse ofEmptySeed(long wallMicros, List<String> seeds) {
+            return new AdmissionResponse(Verdict.EMPTY, "it is empty", null, wallMicros, seeds);
+        }
+
         static AdmissionResponse ofAdmission(byte[] snapshot) {
             return new AdmissionResponse(Verdict.ADMITTED, "", snapshot, 0, List.of());
         }

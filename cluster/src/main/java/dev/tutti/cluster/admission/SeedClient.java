@@ -137,8 +137,7 @@ public final class SeedClient {
 
     private AdmissionResponse describeOwnState() {
         return isNewNode() && !isFounding && !result.isDone()
-                ? new AdmissionResponse(
-                        Verdict.EMPTY, "it is empty", null, loop.getClock().getWallMicros(), founder.getSeeds())
+                ? AdmissionResponse.ofEmptySeed(loop.getClock().getWallMicros(), founder.getSeeds())
                 : AdmissionResponse.of(Verdict.RETRY, "it is not a member yet");
     }
 
