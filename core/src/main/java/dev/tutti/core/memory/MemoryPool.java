@@ -43,13 +43,7 @@ public enum MemoryPool {
 
     /** Returns whether an oversize reservation is about one message, and so needs no {@link OverdraftLimiter}. */
     boolean holdsOnlyMessages() {
-        return this == LOGIN
-                || this == PEER_INPUT
-                || this == REQUEST
-                || this == REPLICA
-                || this == FORWARDED
-                || this == VOTE
-                || this == DEFERRED;
+        return this == LOGIN || this == PEER_INPUT || this == REQUEST || this == REPLICA;
     }
 
     /** Returns whether a client waits for each reservation. */
