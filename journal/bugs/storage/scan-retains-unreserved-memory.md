@@ -14,4 +14,4 @@ that file was closed before scanners could continue in it, so they kept the whol
 - Continuing in the file within a partition. The file has later writes, so the scan would return the end of a write without its beginning.
 - Charging the excess at the flush. The scanner may wait for a peer, and would meanwhile hold memory for which compactions and its own next page wait.
 
-**Test.** `ScanAcrossFlushTest.releasesRangeThatHasGrownSinceTheReservation`.
+**Test.** `ScanAcrossFlushTest.releasesRangeThatHasGrownSinceTheReservation`. `StorageKnownIssuesTest.reservesPartitionThatGrowsBeforeScanReachesIt` shows the open part.

@@ -45,6 +45,21 @@ class StorageKnownIssuesTest {
     }
 
     @Test
+    @ExpectedFailure("reservation of the scan")
+    void reservesPartitionThatGrowsBeforeScanReachesIt() throws StorageException {
+        var fixture = new EngineFixture(1, LARGE_SETTINGS);
+        var request = new ScanRequest(null, EngineFixture.ALL_RANGES, ScanRequest.ALL_HLC_TIMES, null);
+        try (PartitionScanner scanner = fixture.engine.openScanner(request)) {
+            long reservedBytes = scanner.estimateMemoryBytes();
+            IntStream.range(0, 128).forEach(row -> fixture.write(createInsert(KEY, row, 10, new byte[64 << 10])));
+            long retainedBytes = scanner.nextPartition() ? 8 << 20 : 0;
+            fixture.await(fixture.engine.flush());
+
+            assertThat(reservedBytes).as("reservation of the scan").isGreaterThanOrEqualTo(retainedBytes);
+        }
+    }
+
+    @Test
     @ExpectedFailure("the disk is full")
     void freesSpaceWithinLargePartitionAfterOtherProgramFillsDisk() {
         var fixture = new EngineFixture(1, SMALL_SETTINGS);
