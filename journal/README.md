@@ -411,6 +411,7 @@
 - [A catch-up over many deleted rows never ended](bugs/replication/catch-up-over-deleted-rows.md)
 - [Deleted rows of a cached wide partition returned after a purge](bugs/replication/deleted-rows-return.md)
 - [An emptied cell read as a zero-length value after the clocks stepped back](bugs/replication/emptied-cell-revived.md)
+- [With a replica down, a compaction made reads behind expired rows take seconds](bugs/replication/expired-cells-differ.md)
 - [`status --require-converged` passed while copies lacked writes](bugs/replication/false-convergence-after-stop.md)
 - [Four ways in which a forwarded statement waited or timed out without a fault](bugs/replication/forwarded-statements-starve.md)
 - [Large rows delay repair (open)](bugs/replication/large-rows-delay-repair.md)

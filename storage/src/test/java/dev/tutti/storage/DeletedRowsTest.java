@@ -51,6 +51,23 @@ class DeletedRowsTest {
                 row -> createDelete(KEY, RowKeys.createRangeTombstoneKey(createSlice(row, row + 1)), 1));
     }
 
+    /** The cluster enables the second kind of hash while summaries with the first are cached. */
+    @Test
+    void usesSummaryOnlyForItsKindOfHash() {
+        List<Mutation> deletes = IntStream.range(0, 1_500)
+                .mapToObj(row -> createDelete(KEY, createRowKey(row), 1))
+                .toList();
+        deletes.forEach(model::apply);
+        fixture.writeFile(deletes);
+
+        for (boolean omitsExpiry : List.of(false, true, false, true)) {
+            ReadCommand command = new ReadCommand(KEY, List.of(RowSlice.ALL), false, 1, 0)
+                    .withVisibility(List.of(), 0, 1, omitsExpiry);
+            assertThat(fixture.await(fixture.startRead(command)).omittedHash())
+                    .isEqualTo(model.read(command).omittedHash());
+        }
+    }
+
     private void assertFewBlocksAfterFirstRead(long repairedHlcTime, IntFunction<Mutation> createDeletion) {
         int deletedCount = 1_500;
         Mutation insert = createInsert(KEY, deletedCount, 1);

@@ -261,7 +261,8 @@ final class ModelRun {
             command = command.withVisibility(
                     command.hiddenColumnIds(),
                     purgeHorizon,
-                    Math.max(purgeHorizon, nowMicros - random.nextInt(3) * SECOND));
+                    Math.max(purgeHorizon, nowMicros - random.nextInt(3) * SECOND),
+                    random.nextBoolean());
         }
         startRead(command);
     }

@@ -18,6 +18,8 @@ public enum ClusterFeature {
     DELETION_VOTES(6),
     /** An acceptor reports only the highest timestamp of a row's removed collection elements. */
     OMITTED_ELEMENT_TOMBSTONES(6),
+    /** A read compares the expired cells that it omits without their values and expiry times. */
+    HASHES_WITHOUT_EXPIRY(6),
 
     /** Purging waits for the entries of logged batches, so a replay may write timestamps of any age. */
     UNLIMITED_BATCH_REPLAYS(6),

@@ -395,9 +395,14 @@ public final class AtomCursor {
 
     /** Returns a hash of the whole atom and of {@link RowCursor#computeKeyHash}, which its neighbours do not affect. */
     public long computeHash(long keyHash) {
-        long hash = Bytes.combineHashes(
+        return Bytes.combineHashes(
+                computeIdentityHash(keyHash) + expirySeconds, Bytes.computeHash(array, valueOffset, valueLength));
+    }
+
+    /** Like {@link #computeHash}, without the value and the expiry time. */
+    long computeIdentityHash(long keyHash) {
+        return Bytes.combineHashes(
                 keyHash + computeCellHash() + kindCode, Bytes.computeHash(array, timesOffset, 2 * Long.BYTES));
-        return Bytes.combineHashes(hash + expirySeconds, Bytes.computeHash(array, valueOffset, valueLength));
     }
 
     /** Compares (columnId, path), the order of atoms within a body. */

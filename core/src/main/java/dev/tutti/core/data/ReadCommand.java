@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  *     omitted, since every replica has applied them. The coordinator sets it.
  * @param hashedHlcTime at least repairedHlcTime. Dead atoms above that and up to this are omitted too, and summed into
  *     {@link ReadResult#omittedHash}. Only {@link #withoutRemovedElements} sets it below repairedHlcTime.
+ * @param omitsExpiryFromHash whether that sum ignores the value and the expiry time of an expired cell, which each
+ *     replica's compaction erases at another time
  * @param unselectedColumnMask has the bit of each column, by its id modulo 64, whose large values are returned empty.
  *     Their atoms remain as far as they decide whether a row exists; see {@link ReadResult#rows}.
  * @param lastKeyColumnId cells of columns up to this one only restate a row's key, and do not make it exist. The
@@ -37,6 +39,7 @@ public record ReadCommand(
         List<Integer> hiddenColumnIds,
         @JsonProperty("repairedStamp") long repairedHlcTime,
         @JsonProperty("hashedStamp") long hashedHlcTime,
+        boolean omitsExpiryFromHash,
         long unselectedColumnMask,
         int lastKeyColumnId,
         int reservedBytes,
@@ -46,6 +49,9 @@ public record ReadCommand(
 
     /** The reservedBytes of a read for which nothing is reserved. */
     public static final int UNLIMITED_BYTES = Integer.MAX_VALUE;
+
+    private static final int IS_REVERSED = 1;
+    private static final int OMITS_EXPIRY_FROM_HASH = 2;
 
     public ReadCommand(PartitionKey key, List<RowSlice> slices, boolean isReversed, int liveRowLimit, long nowSeconds) {
         this(key, slices, isReversed, liveRowLimit, nowSeconds, 0);
@@ -67,6 +73,7 @@ public record ReadCommand(
                 List.of(),
                 Long.MIN_VALUE,
                 Long.MIN_VALUE,
+                false,
                 unselectedColumnMask,
                 0,
                 UNLIMITED_BYTES,
@@ -99,6 +106,11 @@ public record ReadCommand(
         return atom.hlcTime() > repairedHlcTime && atom.hlcTime() <= hashedHlcTime && !atom.isLive(nowSeconds);
     }
 
+    /** Returns what the current atom, which {@link #hashesAtom}, adds to {@link ReadResult#omittedHash}. */
+    public long computeOmittedHash(AtomCursor atom, long keyHash) {
+        return omitsExpiryFromHash ? atom.computeIdentityHash(keyHash) : atom.computeHash(keyHash);
+    }
+
     public boolean hashesAtoms() {
         return hashedHlcTime > repairedHlcTime;
     }
@@ -119,9 +131,17 @@ public record ReadCommand(
         return withVisibility(newHiddenColumnIds, newRepairedHlcTime, newRepairedHlcTime);
     }
 
-    /** Returns this command with the fields that the coordinator sets. */
     public ReadCommand withVisibility(
             List<Integer> newHiddenColumnIds, long newRepairedHlcTime, long newHashedHlcTime) {
+        return withVisibility(newHiddenColumnIds, newRepairedHlcTime, newHashedHlcTime, omitsExpiryFromHash);
+    }
+
+    /** Returns this command with the fields that the coordinator sets. */
+    public ReadCommand withVisibility(
+            List<Integer> newHiddenColumnIds,
+            long newRepairedHlcTime,
+            long newHashedHlcTime,
+            boolean newOmitsExpiryFromHash) {
         return new ReadCommand(
                 key,
                 slices,
@@ -131,6 +151,7 @@ public record ReadCommand(
                 newHiddenColumnIds,
                 newRepairedHlcTime,
                 newHashedHlcTime,
+                newOmitsExpiryFromHash,
                 unselectedColumnMask,
                 lastKeyColumnId,
                 reservedBytes,
@@ -147,6 +168,7 @@ public record ReadCommand(
                 hiddenColumnIds,
                 repairedHlcTime,
                 hashedHlcTime,
+                omitsExpiryFromHash,
                 newUnselectedColumnMask,
                 newLastKeyColumnId,
                 reservedBytes,
@@ -163,6 +185,7 @@ public record ReadCommand(
                 hiddenColumnIds,
                 repairedHlcTime,
                 hashedHlcTime,
+                omitsExpiryFromHash,
                 unselectedColumnMask,
                 lastKeyColumnId,
                 reservedBytes,
@@ -198,6 +221,7 @@ public record ReadCommand(
                 hiddenColumnIds,
                 repairedHlcTime,
                 hashedHlcTime,
+                omitsExpiryFromHash,
                 unselectedColumnMask,
                 lastKeyColumnId,
                 newReservedBytes,
@@ -272,7 +296,7 @@ public record ReadCommand(
         for (int index = 0; index < hiddenColumnIds.size(); index++) {
             output.writeVarInt(hiddenColumnIds.get(index));
         }
-        output.writeBoolean(isReversed)
+        output.writeByte((isReversed ? IS_REVERSED : 0) | (omitsExpiryFromHash ? OMITS_EXPIRY_FROM_HASH : 0))
                 .writeVarInt(liveRowLimit)
                 .writeLong(nowSeconds)
                 .writeLong(repairedHlcTime)
@@ -294,15 +318,17 @@ public record ReadCommand(
         while (hiddenColumnIds.size() < hiddenColumnCount) {
             hiddenColumnIds.add(input.readVarInt());
         }
+        int flags = input.readUnsignedByte();
         return new ReadCommand(
                 key,
                 slices,
-                input.readBoolean(),
+                (flags & IS_REVERSED) != 0,
                 input.readVarInt(),
                 input.readLong(),
                 hiddenColumnIds,
                 input.readLong(),
                 input.readLong(),
+                (flags & OMITS_EXPIRY_FROM_HASH) != 0,
                 input.readLong(),
                 0,
                 input.readVarInt(),

@@ -359,7 +359,7 @@ public final class ReadResultBuilder {
             return atom.nextColumnOrTimes();
         }
         if (isOmitted(atom)) {
-            omittedHash += command.hashesAtom(atom) ? atom.computeHash(keyHash) : 0;
+            omittedHash += command.hashesAtom(atom) ? command.computeOmittedHash(atom, keyHash) : 0;
             return atom.next();
         }
         if (omitsRemovedElements && atom.hasPath() && !atom.isLive(command.nowSeconds())) {

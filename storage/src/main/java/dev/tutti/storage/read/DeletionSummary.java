@@ -95,7 +95,7 @@ record DeletionSummary(ReadCommand origin, OmittedRanges omittedRanges, byte[] h
                 addedDeletions.add(RowKeys.decodeRangeTombstone(row), atom.timestamp());
                 maxTimestamp = Math.max(maxTimestamp, atom.timestamp());
                 if (atom.timestamp() > partitionDeletionTimestamp && origin.hashesAtom(atom)) {
-                    hash += atom.computeHash(row.computeKeyHash());
+                    hash += origin.computeOmittedHash(atom, row.computeKeyHash());
                 }
             } else {
                 headerRows.writeBytes(row.array(), row.rowOffset(), row.rowLength());
@@ -107,7 +107,11 @@ record DeletionSummary(ReadCommand origin, OmittedRanges omittedRanges, byte[] h
                 : known;
         // An IN restriction may have thousands of slices.
         var withoutSlices = new ReadCommand(origin.key(), List.of(), origin.isReversed(), 0, origin.nowSeconds())
-                .withVisibility(origin.hiddenColumnIds(), origin.repairedHlcTime(), origin.hashedHlcTime());
+                .withVisibility(
+                        origin.hiddenColumnIds(),
+                        origin.repairedHlcTime(),
+                        origin.hashedHlcTime(),
+                        origin.omitsExpiryFromHash());
         return new DeletionSummary(withoutSlices, omittedRanges, headerRows.toByteArray(), omittedRows);
     }
 
@@ -129,6 +133,7 @@ record DeletionSummary(ReadCommand origin, OmittedRanges omittedRanges, byte[] h
             return new DeletionSummary(origin, ranges, headerRows, new OmittedRows(omittedRows.slice, 0));
         }
         boolean hashesSameAtoms = command.repairedHlcTime() == origin.repairedHlcTime()
+                && command.omitsExpiryFromHash() == origin.omitsExpiryFromHash()
                 && command.hiddenColumnIds().size() == origin.hiddenColumnIds().size();
         return hashesSameAtoms ? this : null;
     }

@@ -4,6 +4,7 @@ import static dev.tutti.replication.request.RequestFailure.NotCoordinating.UNTRU
 
 import dev.tutti.cluster.metadata.QuorumPolicy;
 import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.data.RangeScan;
 import dev.tutti.core.data.RangeScanScope;
 import dev.tutti.core.data.RangeValues;
@@ -112,7 +113,8 @@ final class ReadRequest extends CoordinatedRequest<ReadResult> {
                 .withVisibility(
                         table.droppedColumnIds(),
                         repairedHlcTime,
-                        chooseHashedHlcTime(route, aliveMask, repairedHlcTime));
+                        chooseHashedHlcTime(route, aliveMask, repairedHlcTime),
+                        context.shard.metadata().get().isEnabled(ClusterFeature.HASHES_WITHOUT_EXPIRY));
         if (binding != null && isBound) {
             RequestFailure violation = checkBinding(binding, route, aliveMask);
             if (violation != null) {
