@@ -346,6 +346,16 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
     }
 
     @Override
+    public DecidedEpoch getDecidedEpoch() {
+        return context.log().getDecidedEpoch();
+    }
+
+    @Override
+    public void addEquivalentEpochListener(Runnable listener) {
+        context.log().addEquivalentEpochListener(listener);
+    }
+
+    @Override
     public Liveness getLiveness() {
         return livenessTable;
     }

@@ -12,6 +12,12 @@ public interface MetadataView {
     /** Returns the latest epoch that is durable on this node. */
     ClusterMetadata getMetadata();
 
+    /** Returns an epoch that is at least that of {@link #getMetadata}, and does not wait for this node's disk. */
+    DecidedEpoch getDecidedEpoch();
+
+    /** Adds a listener for the changes of {@link #getDecidedEpoch} that leave its unchangedSinceEpoch as it is. */
+    void addEquivalentEpochListener(Runnable listener);
+
     int getLocalNodeId();
 
     /** Adds a listener for later epochs. They arrive in ascending order, but some may be skipped. */

@@ -2,6 +2,7 @@ package dev.tutti.cql;
 
 import dev.tutti.cluster.ClusterService;
 import dev.tutti.cluster.ClusterSettings;
+import dev.tutti.cluster.DecidedEpoch;
 import dev.tutti.cluster.EpochConfirmation;
 import dev.tutti.cluster.Liveness;
 import dev.tutti.cluster.MembershipStatus;
@@ -70,6 +71,14 @@ final class InMemoryCluster implements ClusterService, Liveness, SchemaChangeSer
     public ClusterMetadata getMetadata() {
         return metadata;
     }
+
+    @Override
+    public DecidedEpoch getDecidedEpoch() {
+        return new DecidedEpoch(metadata, metadata.getEpoch());
+    }
+
+    @Override
+    public void addEquivalentEpochListener(Runnable listener) {}
 
     @Override
     public Liveness getLiveness() {

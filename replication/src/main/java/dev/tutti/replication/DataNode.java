@@ -90,7 +90,10 @@ public final class DataNode {
                 environment.dataDirectory().resolve("snapshots"));
         snapshots.start(controlLoop);
         snapshotBatches = new SnapshotBatches(
-                cluster, contexts.getFirst().loop(), routers.getFirst().getBatches());
+                cluster,
+                contexts.getFirst().loop(),
+                routers.getFirst().getBatches(),
+                contexts.getFirst().diskHealth());
         DeletionMigrator.start(cluster, controlLoop);
         cluster.setHeldRangeSource(this::listHeldRanges);
         HandoverReceiver.register(controlRpc, contexts.getFirst(), routers.getFirst());
@@ -235,6 +238,10 @@ public final class DataNode {
     /** Call this on the shard's loop. */
     public RequestStatistics getRequestStatistics(int shardIndex) {
         return shards.get(shardIndex).coordinator().getStatistics();
+    }
+
+    public DiskHealth getDiskHealth() {
+        return getShard(0).diskHealth();
     }
 
     public SnapshotService getSnapshots() {

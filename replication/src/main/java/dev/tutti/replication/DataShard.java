@@ -52,8 +52,12 @@ record DataShard(ShardContext context, Replica replica, Coordinator coordinator,
                 new Convergence(settings.convergence(), loop, rpc, storage, cluster, metadata, scheduler, disk);
         metadata.addListener(convergence::onMetadataChanged);
         storage.setDataLossSource(cluster::hasAcceptedDataLoss);
-        var context =
-                new ShardContext(loop, shardLoop.transport(), rpc, cluster, metadata, scheduler, storage, convergence);
+        var diskHealth = new DiskHealth(
+                environment.control().eventLoop(),
+                environment.pendingSyncNanos(),
+                settings.request().timeout());
+        var context = new ShardContext(
+                loop, shardLoop.transport(), rpc, cluster, metadata, scheduler, storage, convergence, diskHealth);
         return convergence.start().thenApply(_ -> serve(context, environment, settings, suspicions));
     }
 

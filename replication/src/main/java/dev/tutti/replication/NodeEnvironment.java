@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -20,6 +21,8 @@ import java.util.function.Supplier;
  *
  * @param logLoop runs only the write-ahead log, so it may run blocking log writes on its own thread
  * @param shards indexed by shard; if dataDirectory has another count, the start changes it
+ * @param pendingSyncNanos returns for how long the oldest running task of {@link dev.tutti.core.runtime.WorkClass#LOG} has
+ *     run, or 0. Any thread may call it
  * @param objectStores does not block
  * @param clusterIdListener is told before any shard starts, so that the transports keep other clusters away from them
  * @param evaluatorFactory is called once per shard; its implementation belongs to the CQL front end
@@ -29,6 +32,7 @@ public record NodeEnvironment(
         EventLoop logLoop,
         List<Loop> shards,
         FileSystem fileSystem,
+        LongSupplier pendingSyncNanos,
         Function<BucketLocation, ObjectStore> objectStores,
         Path dataDirectory,
         DiskMarker marker,

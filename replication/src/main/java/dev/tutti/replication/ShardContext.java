@@ -13,7 +13,7 @@ import dev.tutti.storage.StorageHealth;
 import dev.tutti.storage.StorageMaintenance;
 import dev.tutti.storage.TransferStore;
 
-/** The services of one shard, all confined to loop except cluster. */
+/** The services of one shard, all confined to loop except cluster and diskHealth. */
 public record ShardContext(
         EventLoop loop,
         Transport transport,
@@ -22,7 +22,8 @@ public record ShardContext(
         ShardMetadata metadata,
         PacedScheduler scheduler,
         StorageEngine engine,
-        Convergence convergence) {
+        Convergence convergence,
+        DiskHealth diskHealth) {
 
     public PartitionStore storage() {
         return engine;

@@ -6,7 +6,9 @@ import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.replication.replica.Fence;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -18,15 +20,25 @@ public final class ShardMetadata implements Supplier<ClusterMetadata> {
     private final EventLoop loop;
     private final MetadataView cluster;
     private final List<Runnable> listeners = new ArrayList<>();
+    private final List<Runnable> fenceListeners = new ArrayList<>();
+    private final Map<CompletableFuture<Boolean>, Long> fenceEpochsByWaiter = new LinkedHashMap<>();
     private ClusterMetadata current;
     private long rolesEpoch;
+
+    /**
+     * The latest decided epoch that plans and routes as current does. A coordinator needs only to know it, so a snapshot's
+     * retention does not stop the requests of a node that cannot store that epoch.
+     */
+    private long fenceEpoch;
 
     public ShardMetadata(EventLoop loop, MetadataView cluster) {
         this.loop = loop;
         this.cluster = cluster;
         cluster.addMetadataListener(_ -> loop.execute(this::refresh));
+        cluster.addEquivalentEpochListener(() -> loop.execute(this::refreshFenceEpoch));
         current = cluster.getMetadata();
         rolesEpoch = current.getEpoch();
+        fenceEpoch = cluster.getDecidedEpoch().getEquivalentEpoch(current);
     }
 
     /** Returns the applied epoch, which changes only in {@link #refresh}. */
@@ -41,9 +53,32 @@ public final class ShardMetadata implements Supplier<ClusterMetadata> {
         if (latest.getEpoch() > current.getEpoch()) {
             rolesEpoch = latest.getRoles().equals(current.getRoles()) ? rolesEpoch : latest.getEpoch();
             current = latest;
+            setFenceEpoch(cluster.getDecidedEpoch().getEquivalentEpoch(current));
             loop.runNamed("adopt epoch", () -> listeners.forEach(Runnable::run));
         }
         return current;
+    }
+
+    private void refreshFenceEpoch() {
+        long equivalentEpoch = cluster.getDecidedEpoch().getEquivalentEpoch(refresh());
+        if (equivalentEpoch > fenceEpoch) {
+            setFenceEpoch(equivalentEpoch);
+        }
+        fenceEpochsByWaiter.entrySet().stream()
+                .filter(entry -> entry.getValue() <= fenceEpoch)
+                .map(Map.Entry::getKey)
+                .toList()
+                .forEach(waiter -> waiter.complete(true));
+    }
+
+    private void setFenceEpoch(long epoch) {
+        fenceEpoch = epoch;
+        fenceListeners.forEach(Runnable::run);
+    }
+
+    /** Returns the epoch of {@link #createFence}, which is at least the applied one. */
+    public long getFenceEpoch() {
+        return fenceEpoch;
     }
 
     /** Returns an epoch since which the roles are unchanged. It is at least the epoch at which the shard started. */
@@ -53,7 +88,7 @@ public final class ShardMetadata implements Supplier<ClusterMetadata> {
 
     /** Returns the fence of a request that this shard routes now to the given replicas. */
     public Fence createFence(ReplicaSet replicas) {
-        return new Fence(current.getEpoch(), replicas.version(), getDefinitionEpoch());
+        return new Fence(fenceEpoch, replicas.version(), getDefinitionEpoch());
     }
 
     /** Returns an epoch since which the schema and the roles are unchanged. */
@@ -63,6 +98,22 @@ public final class ShardMetadata implements Supplier<ClusterMetadata> {
 
     public void addListener(Runnable listener) {
         listeners.add(listener);
+    }
+
+    /** Adds a listener for each applied epoch and each change of {@link #getFenceEpoch}. It precedes all other listeners. */
+    public void addFenceListener(Runnable listener) {
+        fenceListeners.add(listener);
+    }
+
+    /** Like {@link #fetchEpoch} for {@link #getFenceEpoch}, which may reach epoch without the disk. */
+    public CompletableFuture<Boolean> fetchFenceEpoch(long epoch, String sourceAddress) {
+        if (fenceEpoch >= epoch) {
+            return CompletableFuture.supplyAsync(() -> true, loop);
+        }
+        var waiter = new CompletableFuture<Boolean>();
+        fenceEpochsByWaiter.put(waiter, epoch);
+        loop.requireSuccess(fetchEpoch(epoch, sourceAddress).thenAccept(waiter::complete));
+        return waiter.whenComplete((_, _) -> fenceEpochsByWaiter.remove(waiter));
     }
 
     /** Completes on the shard's loop with whether the epoch, which the node at sourceAddress has, was applied. */

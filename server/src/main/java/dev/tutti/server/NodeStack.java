@@ -126,6 +126,7 @@ public final class NodeStack implements AutoCloseable {
                         .mapToObj(shard -> new NodeEnvironment.Loop(shardLoops.get(shard), network.getTransport(shard)))
                         .toList(),
                 fileSystem,
+                threads.getSyncTimers()::getMaxPendingNanos,
                 S3ObjectStore::new,
                 dataDirectory,
                 marker,

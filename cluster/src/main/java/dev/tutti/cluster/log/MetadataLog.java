@@ -1,5 +1,6 @@
 package dev.tutti.cluster.log;
 
+import dev.tutti.cluster.DecidedEpoch;
 import dev.tutti.cluster.change.ChangeFailedException;
 import dev.tutti.cluster.change.LogEntry;
 import dev.tutti.cluster.change.MetadataChange;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * This node's copy of the decided epochs: the latest as a snapshot on disk, and recent entries in memory for peers that
  * are slightly behind. An epoch is published only once it is durable. Confined to the control loop, but for {@link
- * #getMetadata} and {@link #addListener}.
+ * #getMetadata}, {@link #getDecidedEpoch} and the methods that add listeners.
  */
 public final class MetadataLog {
     private static final int MAX_RETAINED_ENTRY_COUNT = 64;
@@ -46,7 +47,9 @@ public final class MetadataLog {
     private final DurableFile file;
     private final List<Consumer<ClusterMetadata>> listeners = new CopyOnWriteArrayList<>();
     private final NavigableMap<Long, Decision> decisions = new TreeMap<>();
+    private final List<Runnable> equivalentEpochListeners = new CopyOnWriteArrayList<>();
     private volatile ClusterMetadata published;
+    private volatile DecidedEpoch decided;
     private LongConsumer durabilityListener = _ -> {};
     private Predicate<ClusterMetadata> isExclusion = _ -> false;
     private final CompletableFuture<ClusterMetadata> exclusion = new CompletableFuture<>();
@@ -61,6 +64,7 @@ public final class MetadataLog {
         encodedHead = encodedSnapshot;
         head = decode(encodedSnapshot);
         published = head;
+        decided = new DecidedEpoch(head, head.getEpoch());
     }
 
     public static ClusterMetadata decode(byte[] encodedSnapshot) {
@@ -78,6 +82,15 @@ public final class MetadataLog {
 
     public ClusterMetadata getHead() {
         return head;
+    }
+
+    public DecidedEpoch getDecidedEpoch() {
+        return decided;
+    }
+
+    /** See {@link dev.tutti.cluster.MetadataView#addEquivalentEpochListener}. */
+    public void addEquivalentEpochListener(Runnable listener) {
+        equivalentEpochListeners.add(listener);
     }
 
     public byte[] getEncodedHead() {
@@ -208,8 +221,13 @@ public final class MetadataLog {
     }
 
     private void setHead(ClusterMetadata metadata, byte[] encoded) {
+        boolean isEquivalent = metadata.hasSameRequestRules(head);
+        decided = new DecidedEpoch(metadata, isEquivalent ? decided.unchangedSinceEpoch() : metadata.getEpoch());
         head = metadata;
         encodedHead = encoded;
+        if (isEquivalent) {
+            equivalentEpochListeners.forEach(Runnable::run);
+        }
         headPublication = file.write(encoded).thenCompose(_ -> {
             if (isExclusion.test(metadata)) {
                 exclusion.complete(metadata);

@@ -227,6 +227,25 @@ public final class ClusterMetadata {
                 && getRoles().equals(other.getRoles());
     }
 
+    /** Returns whether requests are planned, routed and fenced alike at both epochs, but for batch retentions. */
+    public boolean hasSameRequestRules(ClusterMetadata other) {
+        return hasSameSchemaAndRoles(other)
+                && getIdentity().equals(other.getIdentity())
+                && snapshot.schema().tables().equals(other.snapshot.schema().tables())
+                && getNodes().equals(other.getNodes())
+                && getKeyspaces().stream().allMatch(keyspace -> hasSameReplicaSets(keyspace, other));
+    }
+
+    private boolean hasSameReplicaSets(KeyspaceMetadata keyspace, ClusterMetadata other) {
+        KeyspaceMetadata counterpart = other.getKeyspace(keyspace.id());
+        return counterpart != null
+                && (keyspace.replicaSets().equals(counterpart.replicaSets())
+                        || IntStream.range(0, getRangeCount())
+                                .allMatch(range -> keyspace.replicaSets()
+                                        .get(range)
+                                        .equals(counterpart.replicaSets().get(range))));
+    }
+
     /** Returns them ascending by epoch. */
     public List<BatchRetention> getBatchRetentions() {
         return snapshot.schema().batchRetentions();

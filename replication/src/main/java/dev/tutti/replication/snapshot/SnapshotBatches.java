@@ -11,6 +11,7 @@ import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.Futures;
+import dev.tutti.replication.DiskHealth;
 import dev.tutti.replication.request.batch.BatchCoordinator;
 import dev.tutti.replication.request.batch.BatchExporter;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Table;
@@ -62,9 +63,11 @@ public final class SnapshotBatches {
     private final ClusterService cluster;
     private final EventLoop loop;
     private final BatchCoordinator batches;
+    private final DiskHealth diskHealth;
 
     /** @param batches is confined to loop */
-    public SnapshotBatches(ClusterService cluster, EventLoop loop, BatchCoordinator batches) {
+    public SnapshotBatches(ClusterService cluster, EventLoop loop, BatchCoordinator batches, DiskHealth diskHealth) {
+        this.diskHealth = diskHealth;
         this.cluster = cluster;
         this.loop = loop;
         this.batches = batches;
@@ -72,6 +75,10 @@ public final class SnapshotBatches {
 
     /** Begins the snapshot's retention, unless it is still in force.  */
     public CompletableFuture<Retention> retainBatches(RetentionRequest request) {
+        return diskHealth.callUnlessHung(() -> beginRetention(request));
+    }
+
+    private CompletableFuture<Retention> beginRetention(RetentionRequest request) {
         return LatestMetadata.fetchLatest(cluster).thenCompose(metadata -> {
             long nowMicros = Math.max(
                     loop.getClock().getWallMicros(),
@@ -86,15 +93,19 @@ public final class SnapshotBatches {
         });
     }
 
+    /** Proposes whatever this node's metadata says, which may lack the retention. */
     public CompletableFuture<Void> releaseBatches(RetentionRequest request) {
-        return findRetention(cluster.getMetadata(), request.snapshotId()).isEmpty()
-                ? CompletableFuture.completedFuture(null)
-                : cluster.propose(new RetainBatches(request.snapshotId(), 0), _ -> {})
-                        .thenRun(() -> {});
+        return diskHealth
+                .callUnlessHung(() -> cluster.propose(new RetainBatches(request.snapshotId(), 0), _ -> {}))
+                .thenRun(() -> {});
     }
 
     /** Call it once all ranges are captured. The pages are complete only if the retention is still in force after the last. */
     public CompletableFuture<ExportedPage> exportBatches(ExportRequest request) {
+        return diskHealth.callUnlessHung(() -> exportPage(request));
+    }
+
+    private CompletableFuture<ExportedPage> exportPage(ExportRequest request) {
         return Futures.callOn(loop, () -> {
                     ClusterMetadata metadata = cluster.getMetadata();
                     byte[] position = request.position();

@@ -14,6 +14,7 @@ import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.core.runtime.ObjectStore;
 import dev.tutti.core.runtime.WorkClass;
+import dev.tutti.replication.DiskHealth;
 import dev.tutti.replication.ShardContext;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Capture;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CaptureRequest;
@@ -63,6 +64,7 @@ public final class SnapshotService {
     private final Function<BucketLocation, ObjectStore> objectStores;
     private final EventLoop firstLoop;
     private final LinkStore links;
+    private final DiskHealth diskHealth;
 
     /**
      * Per shard, confined to its loop. A shard copies one part at a time, which bounds the buffers, and keeps a hung
@@ -90,6 +92,7 @@ public final class SnapshotService {
         lastUploads = new ArrayList<>(lastCopies);
         this.objectStores = objectStores;
         firstLoop = shards.getFirst().loop();
+        diskHealth = shards.getFirst().diskHealth();
         links = new LinkStore(fileSystem, linkDirectory, firstLoop.getClock());
     }
 
@@ -109,7 +112,11 @@ public final class SnapshotService {
 
     /** Returns the latest schema and roles, also if this node had not heard of them. */
     public CompletableFuture<Source> describeSource() {
-        return LatestMetadata.fetchLatest(cluster).thenApply(this::createSource);
+        return fetchLatestMetadata().thenApply(this::createSource);
+    }
+
+    private CompletableFuture<ClusterMetadata> fetchLatestMetadata() {
+        return diskHealth.callUnlessHung(() -> LatestMetadata.fetchLatest(cluster));
     }
 
     private Source createSource(ClusterMetadata metadata) {
@@ -165,7 +172,7 @@ public final class SnapshotService {
     }
 
     public CompletableFuture<Plan> createPlan(PlanRequest request) {
-        return LatestMetadata.fetchLatest(cluster).thenApply(metadata -> {
+        return fetchLatestMetadata().thenApply(metadata -> {
             request.tables().stream()
                     .filter(table -> request.ranges().stream()
                             .anyMatch(ranges -> ranges.keyspace().equals(table.keyspace())))
@@ -183,6 +190,10 @@ public final class SnapshotService {
 
     /** Captures one part per shard that has some of the ranges. */
     public CompletableFuture<Capture> capture(CaptureRequest request) {
+        return diskHealth.callUnlessHung(() -> captureParts(request));
+    }
+
+    private CompletableFuture<Capture> captureParts(CaptureRequest request) {
         // At an earlier epoch, this node may take itself for a replica of ranges that have moved away.
         ConfirmedEpoch epoch = request.epoch();
         BucketLocation bucket = request.bucket();
@@ -232,12 +243,12 @@ public final class SnapshotService {
             List<CompletableFuture<?>> lastSteps, String partName, Function<ShardContext, CompletableFuture<T>> step) {
         int shardIndex = ShardCapture.parseShardIndex(partName) % shards.size();
         ShardContext shard = shards.get(shardIndex);
-        return Futures.callOn(shard.loop(), () -> {
+        return diskHealth.callUnlessHung(() -> Futures.callOn(shard.loop(), () -> {
             CompletableFuture<T> result =
                     lastSteps.get(shardIndex).handle((_, _) -> shard).thenCompose(step);
             lastSteps.set(shardIndex, result);
             return result;
-        });
+        }));
     }
 
     private CompletableFuture<CopyProgress> copyForOneStep(

@@ -136,6 +136,8 @@ public final class NodeMonitor {
                         node.getCluster().getStatus(),
                         (shards, cluster) -> new NodeSample(
                                 serverFacts.get(),
+                                node.getDiskHealth().isHung(),
+                                node.getDiskHealth().getSyncTimeout(),
                                 TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos),
                                 requests.describeTraffic(node.getCluster().getMetadata()),
                                 shards,

@@ -18,6 +18,8 @@ import java.util.function.ToLongFunction;
 /** Everything that a node knows about itself at one time, from which reports and metrics are derived. */
 record NodeSample(
         NodeMonitor.ServerFacts server,
+        boolean isDiskHung,
+        Duration syncTimeout,
         long uptimeSeconds,
         NodeReport.Traffic traffic,
         List<ShardStatus> shards,
@@ -26,7 +28,6 @@ record NodeSample(
         TopUsage topUsage) {
     private static final Duration CERTIFICATE_WARNING_PERIOD = Duration.ofDays(30);
     private static final long MAX_SILENT_CLOCK_LAG_MICROS = TimeUnit.SECONDS.toMicros(30);
-    private static final Duration MAX_SILENT_SYNC_DURATION = Duration.ofSeconds(3);
     private static final long STALL_SECONDS = 20;
     private static final int MAX_WARNING_COUNT = 8;
 
@@ -111,10 +112,6 @@ record NodeSample(
                 .toList();
     }
 
-    private boolean isDiskHung() {
-        return server.pendingSyncDuration().compareTo(MAX_SILENT_SYNC_DURATION) > 0;
-    }
-
     private boolean isDiskFull() {
         return shards.stream().anyMatch(shard -> shard.storage().isDiskFull());
     }
@@ -137,7 +134,7 @@ record NodeSample(
             warnings.add("the disk is full, so writes are refused; free space or add nodes");
         }
         if (isDiskHung()) {
-            warnings.add("a sync has waited for the disk for over " + MAX_SILENT_SYNC_DURATION.toSeconds()
+            warnings.add("a sync has waited for the disk for over " + syncTimeout.toSeconds()
                     + " s, so this copy acknowledges no write; check the disk");
         }
         server.peerIncompatibility()

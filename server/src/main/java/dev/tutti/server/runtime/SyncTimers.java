@@ -28,11 +28,17 @@ public final class SyncTimers {
 
     /** Returns for how long the oldest running sync has run, or zero. */
     public Duration getMaxPendingDuration() {
-        return Duration.ofNanos(startTimes.stream()
-                .mapToLong(AtomicLong::get)
-                .filter(startNanos -> startNanos != IDLE)
-                .map(startNanos -> System.nanoTime() - startNanos)
-                .max()
-                .orElse(0));
+        return Duration.ofNanos(getMaxPendingNanos());
+    }
+
+    /** The same without allocation, for the request path. */
+    public long getMaxPendingNanos() {
+        long nowNanos = System.nanoTime();
+        long maxNanos = 0;
+        for (int index = 0; index < startTimes.size(); index++) {
+            long startNanos = startTimes.get(index).get();
+            maxNanos = startNanos == IDLE ? maxNanos : Math.max(maxNanos, nowNanos - startNanos);
+        }
+        return maxNanos;
     }
 }

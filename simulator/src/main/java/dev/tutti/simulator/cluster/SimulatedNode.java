@@ -183,6 +183,7 @@ public final class SimulatedNode implements StartupListener {
                 newProcess.getLogLoop(),
                 IntStream.range(0, shardCount).mapToObj(this::createLoop).toList(),
                 newProcess.getFileSystem(),
+                newProcess::getPendingSyncNanos,
                 _ -> cluster.getObjectStore(),
                 DATA_DIRECTORY,
                 openMarker(),

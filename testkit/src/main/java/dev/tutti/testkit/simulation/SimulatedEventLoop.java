@@ -6,6 +6,8 @@ import dev.tutti.core.runtime.Cancellable;
 import dev.tutti.core.runtime.Clock;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.WorkClass;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -57,6 +59,7 @@ final class SimulatedEventLoop implements EventLoop {
     private final RandomGenerator timingRandom;
     private final RandomGenerator taskRandom;
     private long lastTaskNanos;
+    private final Queue<Long> syncStartTimes = new ArrayDeque<>();
     private long lastLogCompletionNanos;
 
     SimulatedEventLoop(Simulation simulation, SimulatedProcess process, int shard, SimulatedClock clock) {
@@ -108,12 +111,16 @@ final class SimulatedEventLoop implements EventLoop {
         long runNanos = startNanos + drawHalfDiskLatencyNanos();
         long completionNanos = runNanos + drawHalfDiskLatencyNanos();
         if (workClass == WorkClass.LOG) {
+            syncStartTimes.add(Math.max(simulation.getNowNanos(), lastLogCompletionNanos));
             lastLogCompletionNanos = completionNanos;
         }
         var outcome = new CompletableFuture<T>();
         var future = new CompletableFuture<T>();
         runAt(runNanos, () -> completeWith(outcome, task));
         runAt(completionNanos, () -> {
+            if (workClass == WorkClass.LOG) {
+                syncStartTimes.remove();
+            }
             // A task that runs the simulation itself is not done yet.
             var _ = outcome.whenComplete((value, failure) -> {
                 if (failure != null) {
@@ -124,6 +131,10 @@ final class SimulatedEventLoop implements EventLoop {
             });
         });
         return future;
+    }
+
+    long getPendingSyncNanos() {
+        return syncStartTimes.isEmpty() ? 0 : Math.max(0, simulation.getNowNanos() - syncStartTimes.element());
     }
 
     @Override

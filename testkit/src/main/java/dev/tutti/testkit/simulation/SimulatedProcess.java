@@ -5,6 +5,7 @@ import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.core.runtime.Transport;
+import dev.tutti.core.runtime.WorkClass;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -92,6 +93,15 @@ public final class SimulatedProcess {
     /** Lets no blocking task that is submitted from now on start within durationNanos. */
     public void stallDisk(long durationNanos) {
         diskStallEndNanos = simulation.getNowNanos() + durationNanos;
+    }
+
+    /** Returns for how long the oldest unfinished task of {@link WorkClass#LOG} has been the first of its loop, or 0. */
+    public long getPendingSyncNanos() {
+        long maxNanos = 0;
+        for (SimulatedEventLoop loop : loops.values()) {
+            maxNanos = Math.max(maxNanos, loop.getPendingSyncNanos());
+        }
+        return maxNanos;
     }
 
     SimulatedDisk getDisk() {

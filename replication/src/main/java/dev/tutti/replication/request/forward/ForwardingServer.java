@@ -40,6 +40,7 @@ public final class ForwardingServer {
 
     private static final RequestFailure UNREADY =
             new RequestFailure.NotCoordinating(ReplicaStatus.NOT_READY.getDescription());
+    private static final RequestFailure HUNG_DISK = new RequestFailure.NotCoordinating("its disk hangs");
     /** The message may be a duplicate of one that an earlier start has executed. */
     static final RequestFailure RESTARTED =
             new RequestFailure.TimedOut(1, 0, "the replica to which the statement was forwarded has restarted");
@@ -115,8 +116,10 @@ public final class ForwardingServer {
         long deadlineMicros = payload.readLong();
         ForwardedStatement statement = ForwardedStatement.readFrom(payload);
         responder.needsConfirmation = payload.hasRemaining() && payload.readBoolean();
-        // A handler holds the body and its decoded form.
-        if (!responder.reservation.tryResize(STATEMENT_OVERHEAD_BYTES + 2L * statement.body().length)) {
+        // A handler holds the body and its decoded form. Those that wait for a hung disk may have taken all the memory.
+        if (needsHungDisk(statement)) {
+            responder.onFailure(HUNG_DISK);
+        } else if (!responder.reservation.tryResize(STATEMENT_OVERHEAD_BYTES + 2L * statement.body().length)) {
             responder.onFailure(NO_MEMORY);
         } else if (statement.kind().isWrite()
                 && !coordinatorTimestamps.admitWrite(
@@ -128,10 +131,17 @@ public final class ForwardingServer {
             shard.loop()
                     .requireSuccess(shard.metadata()
                             .fetchEpoch(statement.plannedEpoch(), sender.address())
-                            .thenRun(() -> execute(statement, deadlineMicros, responder)));
+                            .thenRun(() -> startStatement(statement, deadlineMicros, responder)));
         } else {
-            execute(statement, deadlineMicros, responder);
+            startStatement(statement, deadlineMicros, responder);
         }
+    }
+
+    /** Another replica can execute such a statement. A read that needs no new epoch may do without this node's disk. */
+    private boolean needsHungDisk(ForwardedStatement statement) {
+        return (statement.kind().isWrite()
+                        || statement.plannedEpoch() > shard.metadata().get().getEpoch())
+                && shard.diskHealth().isHung();
     }
 
     private void handleConfirmation(Endpoint sender, ByteReader payload) {
@@ -141,7 +151,16 @@ public final class ForwardingServer {
         }
     }
 
+    /** Executes a statement of this shard's own forwarder. */
     void execute(ForwardedStatement statement, long deadlineMicros, StatementOrigin callback) {
+        if (needsHungDisk(statement)) {
+            callback.onFailure(HUNG_DISK);
+        } else {
+            startStatement(statement, deadlineMicros, callback);
+        }
+    }
+
+    private void startStatement(ForwardedStatement statement, long deadlineMicros, StatementOrigin callback) {
         ClusterMetadata metadata = shard.metadata().get();
         RequestFailure refusal = statement.plannedEpoch() > metadata.getEpoch() ? UNREADY : checkPlan(shard, statement);
         if (refusal != null) {

@@ -1,0 +1,239 @@
+package dev.tutti.simulator.scenario.snapshot;
+
+import static dev.tutti.replication.request.ConsistencyLevel.QUORUM;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.cql.protocol.ErrorCode;
+import dev.tutti.replication.snapshot.SnapshotBatches.ExportRequest;
+import dev.tutti.replication.snapshot.SnapshotBatches.RetentionRequest;
+import dev.tutti.replication.snapshot.SnapshotProtocol.Capture;
+import dev.tutti.simulator.cluster.SimulatedCluster;
+import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.simulator.scenario.Scenario;
+import dev.tutti.simulator.statement.CqlClient;
+import dev.tutti.simulator.statement.CqlResponse;
+import dev.tutti.testkit.junit.ExpectedFailure;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Holds one fault for a minute, during which snapshots run and the schema changes. From {@link #DETECTION_DELAY} after its
+ * start, every kind of statement must succeed at its first attempt, and return the right values.
+ */
+class SustainedFaultTest {
+    private static final Duration FAULT_DURATION = Duration.ofMinutes(1);
+    private static final Duration DETECTION_DELAY = Duration.ofSeconds(5);
+    private static final Duration MAX_STATEMENT_DURATION = Duration.ofSeconds(10);
+    private static final Duration STATEMENT_PERIOD = Duration.ofSeconds(4);
+    private static final int KEYS_PER_COORDINATOR = 4;
+
+    private final Map<SimulatedNode, CqlClient> clients = new LinkedHashMap<>();
+    private final List<String> failures = new ArrayList<>();
+    private Scenario scenario;
+    private SimulatedNode faulty;
+    private SimulatedNode saver;
+    private SnapshotDriver driver;
+    private int nextKey;
+
+    private void createCluster(int nodeCount, int faultyIndex) {
+        scenario = new Scenario(1, nodeCount, 3);
+        scenario.resumeHints();
+        faulty = scenario.getNode(faultyIndex);
+        saver = scenario.getNode((faultyIndex + 1) % nodeCount);
+        for (int index = 0; index < nodeCount; index++) {
+            clients.put(scenario.getNode(index), scenario.connectClient(index));
+        }
+        changeSchema("CREATE TABLE music.songs (k int PRIMARY KEY, v int, l list<int>) WITH gc_grace_seconds = 3600");
+        changeSchema("CREATE TABLE music.locks (k int PRIMARY KEY, v int) WITH gc_grace_seconds = 3600");
+        changeSchema("CREATE TABLE music.plays (k int PRIMARY KEY, n counter) WITH gc_grace_seconds = 3600");
+        scenario.converge();
+        driver = new SnapshotDriver(scenario, saver);
+    }
+
+    private void changeSchema(String statement) {
+        scenario.executeStatement(clients.get(saver), statement);
+    }
+
+    private void stallDisk() {
+        faulty.getProcess().stallDisk(Duration.ofHours(1).toNanos());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 0", "6, 4"})
+    void servesAllCoordinatorsWhileDiskHangsAndSnapshotsRun(int nodeCount, int faultyIndex) {
+        createCluster(nodeCount, faultyIndex);
+        stallDisk();
+
+        requireAvailability(List.copyOf(clients.keySet()), false);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 2", "6, 0"})
+    void servesOtherCoordinatorsWhileDiskHangsAndSchemaChanges(int nodeCount, int faultyIndex) {
+        createCluster(nodeCount, faultyIndex);
+        stallDisk();
+
+        requireAvailability(scenario.cluster.listNodes(node -> !node.equals(faulty)), true);
+
+        // Drivers send a statement to the next node after this error.
+        assertThat(scenario.simulation
+                        .await(clients.get(faulty).execute(QUORUM, "INSERT INTO music.songs (k) VALUES (0)"))
+                        .error())
+                .isEqualTo(ErrorCode.IS_BOOTSTRAPPING);
+    }
+
+    @Test
+    void servesAllCoordinatorsWhileLinkIsBrokenAndSnapshotsRun() {
+        createCluster(6, 0);
+        scenario.simulation
+                .getNetwork()
+                .partition(
+                        List.of(faulty.getAddress()),
+                        List.of(scenario.getNode(2).getAddress()));
+
+        requireAvailability(List.copyOf(clients.keySet()), false);
+    }
+
+    @Test
+    @ExpectedFailure("statements that failed")
+    void servesCoordinatorWhoseDiskHangsAfterSchemaChange() {
+        createCluster(3, 2);
+        stallDisk();
+        changeSchema("CREATE TABLE music.albums (k int PRIMARY KEY)");
+        scenario.simulation.runFor(DETECTION_DELAY);
+
+        scenario.simulation.await(runStatements(faulty, 0));
+
+        assertThat(failures).as("statements that failed").isEmpty();
+    }
+
+    @Test
+    void failsSnapshotStepsOfNodeWhoseDiskHangs() {
+        createCluster(3, 0);
+        Capture capture = scenario.simulation.await(driver.startCapture());
+        saver.getProcess().stallDisk(Duration.ofHours(1).toNanos());
+        var retention = new RetentionRequest("1");
+
+        List<CompletableFuture<?>> steps = List.of(
+                driver.startUpload(capture.parts().getFirst()),
+                driver.startCapture(),
+                saver.call(node -> node.getSnapshotBatches().retainBatches(retention)));
+        scenario.simulation.runFor(Duration.ofSeconds(20));
+
+        assertThat(steps).allMatch(CompletableFuture::isCompletedExceptionally);
+    }
+
+    @Test
+    void retainsBatchOfCoordinatorWhoseDiskHangs() {
+        createCluster(3, 2);
+        stallDisk();
+        var retention = new RetentionRequest("1");
+        scenario.simulation.await(saver.call(node -> node.getSnapshotBatches().retainBatches(retention)));
+
+        scenario.executeStatement(
+                clients.get(faulty),
+                "BEGIN BATCH INSERT INTO music.songs (k) VALUES (1); INSERT INTO music.locks (k) VALUES (2) APPLY BATCH");
+        scenario.simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(exportBatches(retention)).isNotEmpty();
+    }
+
+    private byte[] exportBatches(RetentionRequest retention) {
+        var request =
+                new ExportRequest(retention.snapshotId(), SimulatedCluster.KEYSPACE, driver.catalog.tables(), null);
+        return scenario.simulation
+                .await(saver.call(node -> node.getSnapshotBatches().exportBatches(request)))
+                .mutations();
+    }
+
+    private void requireAvailability(List<SimulatedNode> coordinators, boolean changesSchema) {
+        long endNanos = scenario.simulation.getNowNanos() + FAULT_DURATION.toNanos();
+        var sequences = new ArrayList<CompletableFuture<?>>();
+        // The first statements make the nodes notice the fault, and may fail.
+        coordinators.forEach(coordinator -> sequences.add(
+                clients.get(coordinator).execute(QUORUM, "UPDATE music.plays SET n = n + 1 WHERE k = " + nextKey++)));
+        for (Duration delay = DETECTION_DELAY;
+                delay.compareTo(FAULT_DURATION) < 0;
+                delay = delay.plus(STATEMENT_PERIOD)) {
+            scenario.simulation.schedule(
+                    delay.toNanos(),
+                    () -> coordinators.forEach(coordinator -> IntStream.range(0, KEYS_PER_COORDINATOR)
+                            .forEach(_ -> sequences.add(runStatements(coordinator, nextKey++)))));
+        }
+        scenario.simulation.runFor(DETECTION_DELAY);
+        for (int index = 0; scenario.simulation.getNowNanos() < endNanos; index++) {
+            var retention = new RetentionRequest(String.valueOf(index));
+            scenario.simulation.await(
+                    saver.call(node -> node.getSnapshotBatches().retainBatches(retention)));
+            scenario.simulation.runFor(STATEMENT_PERIOD);
+            var _ = driver.saveParts();
+            var _ = exportBatches(retention);
+            if (changesSchema) {
+                changeSchema("CREATE TABLE music.table" + index + " (k int PRIMARY KEY)");
+            }
+            scenario.simulation.runFor(STATEMENT_PERIOD);
+            scenario.simulation.await(
+                    saver.call(node -> node.getSnapshotBatches().releaseBatches(retention)));
+        }
+        scenario.simulation.runUntil(() -> sequences.stream().allMatch(CompletableFuture::isDone));
+        assertThat(failures).as("statements that failed").isEmpty();
+    }
+
+    private record Step(String text, boolean isSerial, List<Integer> expectedValues) {
+        Step(String text, Integer... expectedValues) {
+            this(text, false, List.of(expectedValues));
+        }
+    }
+
+    /** Runs one statement of each kind on an unused key, up to the first that fails. */
+    private CompletableFuture<?> runStatements(SimulatedNode coordinator, int key) {
+        String row = " WHERE k = " + key;
+        List<Step> steps = List.of(
+                new Step("UPDATE music.songs SET v = 1" + row),
+                new Step("UPDATE music.songs SET l = l + [2]" + row),
+                new Step("SELECT v, l FROM music.songs" + row, 1, 2),
+                new Step("BEGIN BATCH UPDATE music.songs SET v = 3" + row + "; DELETE FROM music.songs WHERE k = "
+                        + (-key - 1) + " APPLY BATCH"),
+                new Step(
+                        "SELECT v FROM music.songs WHERE token(k) >= token(" + key + ") AND token(k) <= token(" + key
+                                + ")",
+                        3),
+                new Step("INSERT INTO music.locks (k, v) VALUES (" + key + ", 4) IF NOT EXISTS", 1),
+                new Step("SELECT v FROM music.locks" + row, true, List.of(4)),
+                new Step("UPDATE music.plays SET n = n + 5" + row),
+                new Step("SELECT n FROM music.plays" + row, 5),
+                new Step("DELETE FROM music.plays" + row),
+                new Step("SELECT n FROM music.plays" + row));
+        CompletableFuture<Boolean> sequence = CompletableFuture.completedFuture(true);
+        for (Step step : steps) {
+            sequence = sequence.thenCompose(
+                    isCorrect -> isCorrect ? runStep(coordinator, step) : CompletableFuture.completedFuture(false));
+        }
+        return sequence;
+    }
+
+    private CompletableFuture<Boolean> runStep(SimulatedNode coordinator, Step step) {
+        CqlClient client = clients.get(coordinator);
+        long startNanos = scenario.simulation.getNowNanos();
+        CompletableFuture<CqlResponse> pending =
+                step.isSerial() ? client.executeSerial(step.text()) : client.execute(QUORUM, step.text());
+        return pending.thenApply(response -> {
+            Duration duration = Duration.ofNanos(scenario.simulation.getNowNanos() - startNanos);
+            boolean isCorrect = response.isSuccess()
+                    && response.values().equals(step.expectedValues())
+                    && duration.compareTo(MAX_STATEMENT_DURATION) <= 0;
+            if (!isCorrect) {
+                failures.add(step.text() + " at " + coordinator + " after " + duration + ": " + response);
+            }
+            return isCorrect;
+        });
+    }
+}
