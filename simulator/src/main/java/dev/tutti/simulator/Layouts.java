@@ -87,8 +87,14 @@ public final class Layouts {
 
     /** Returns a small cluster for scripted scenarios. */
     public static ClusterLayout createFixedLayout(int nodeCount, int replicationFactor, int graceSeconds) {
+        return createFixedLayout(nodeCount, replicationFactor, graceSeconds, Duration.ofMillis(200));
+    }
+
+    /** The same with another probeInterval, from which the timeouts of the metadata's protocols derive. */
+    public static ClusterLayout createFixedLayout(
+            int nodeCount, int replicationFactor, int graceSeconds, Duration probeInterval) {
         var settings = new NodeSettings(
-                createClusterSettings(8, Duration.ofMillis(200)),
+                createClusterSettings(8, probeInterval),
                 StorageSettings::createTiny,
                 ConvergenceSettings.createTiny(MAX_CLOCK_OFFSET),
                 RequestSettings.DEFAULT);

@@ -6,6 +6,7 @@ import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.Rpc;
 import dev.tutti.core.runtime.RpcMethod;
+import dev.tutti.core.runtime.RpcRelay;
 import dev.tutti.core.runtime.WorkClass;
 import dev.tutti.storage.PartitionStore;
 import dev.tutti.storage.StorageEngine;
@@ -13,8 +14,13 @@ import dev.tutti.storage.StorageHealth;
 import dev.tutti.storage.TransferStore;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** What both ends of a transfer use on their shard. */
+/**
+ * What both ends of a transfer use on their shard.
+ *
+ * @param relay carries the calls of {@link #callPeer}, unless it is null
+ */
 public record TransferContext(
         TransferSettings settings,
         EventLoop loop,
@@ -22,7 +28,23 @@ public record TransferContext(
         StorageEngine engine,
         BackgroundScheduler scheduler,
         int rangeCount,
-        TransferCounters counters) {
+        TransferCounters counters,
+        @Nullable Endpoint relay) {
+    public TransferContext(
+            TransferSettings settings,
+            EventLoop loop,
+            Rpc rpc,
+            StorageEngine engine,
+            BackgroundScheduler scheduler,
+            int rangeCount,
+            TransferCounters counters) {
+        this(settings, loop, rpc, engine, scheduler, rangeCount, counters, null);
+    }
+
+    public TransferContext withRelay(Endpoint newRelay) {
+        return new TransferContext(settings, loop, rpc, engine, scheduler, rangeCount, counters, newRelay);
+    }
+
     public PartitionStore storage() {
         return engine;
     }
@@ -37,7 +59,10 @@ public record TransferContext(
 
     /** Calls a peer with the timeout of transfers. */
     public <Q, R> CompletableFuture<R> callPeer(Endpoint peer, RpcMethod<Q, R> method, Q request) {
-        return rpc.call(peer, method, request, settings.timeout().toNanos());
+        long timeoutNanos = settings.timeout().toNanos();
+        return relay == null
+                ? rpc.call(peer, method, request, timeoutNanos)
+                : RpcRelay.callThroughRelay(rpc, relay, peer, method, request, timeoutNanos);
     }
 
     /** Runs a slice off the loop. It is paced unless a client waits for it. */

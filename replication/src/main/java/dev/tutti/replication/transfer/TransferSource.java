@@ -2,6 +2,7 @@ package dev.tutti.replication.transfer;
 
 import dev.tutti.core.memory.MemoryPool;
 import dev.tutti.core.runtime.Futures;
+import dev.tutti.core.runtime.RpcRelay;
 import dev.tutti.replication.transfer.TransferProtocol.CloseRequest;
 import dev.tutti.replication.transfer.TransferProtocol.FileRequest;
 import dev.tutti.replication.transfer.TransferProtocol.FileResponse;
@@ -52,11 +53,11 @@ public final class TransferSource {
     }
 
     public void start() {
-        context.rpc().register(TransferProtocol.FETCH_PAGE, (_, request) -> fetchPage(request));
-        context.rpc().register(TransferProtocol.FETCH_PART, (_, request) -> fetchPart(request));
-        context.rpc().register(TransferProtocol.FETCH_FILE, (_, request) -> fetchFile(request));
-        context.rpc().register(TransferProtocol.RENEW, (_, sessionId) -> renewSession(sessionId));
-        context.rpc().register(TransferProtocol.CLOSE, (_, request) -> close(request));
+        RpcRelay.registerMethod(context.rpc(), TransferProtocol.FETCH_PAGE, (_, request) -> fetchPage(request));
+        RpcRelay.registerMethod(context.rpc(), TransferProtocol.FETCH_PART, (_, request) -> fetchPart(request));
+        RpcRelay.registerMethod(context.rpc(), TransferProtocol.FETCH_FILE, (_, request) -> fetchFile(request));
+        RpcRelay.registerMethod(context.rpc(), TransferProtocol.RENEW, (_, sessionId) -> renewSession(sessionId));
+        RpcRelay.registerMethod(context.rpc(), TransferProtocol.CLOSE, (_, request) -> close(request));
     }
 
     /**

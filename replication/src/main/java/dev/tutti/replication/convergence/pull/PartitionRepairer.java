@@ -1,5 +1,6 @@
 package dev.tutti.replication.convergence.pull;
 
+import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.Tokens;
 import dev.tutti.core.runtime.Endpoint;
@@ -26,6 +27,13 @@ public final class PartitionRepairer {
 
     private static final class RunningRepair {
         private @Nullable CompletableFuture<Long> next;
+
+        /** The sender of the latest request. */
+        private Endpoint coordinator;
+
+        RunningRepair(Endpoint coordinator) {
+            this.coordinator = coordinator;
+        }
     }
 
     private final ConvergenceContext context;
@@ -53,9 +61,9 @@ public final class PartitionRepairer {
         context.rpc()
                 .register(
                         PullProtocol.REPAIR_PARTITION,
-                        (_, request) -> discarder
+                        (sender, request) -> discarder
                                 .waitUntilBootstrapStarts(request.keyspaceId(), getRange(request))
-                                .thenCompose(_ -> handleRequest(request)));
+                                .thenCompose(_ -> handleRequest(sender, request)));
     }
 
     public long getRepairCount() {
@@ -69,18 +77,19 @@ public final class PartitionRepairer {
         return context.transfer().callPeer(target, PullProtocol.REPAIR_PARTITION, request);
     }
 
-    private CompletableFuture<Long> handleRequest(PartitionRepairRequest request) {
+    private CompletableFuture<Long> handleRequest(Endpoint coordinator, PartitionRepairRequest request) {
         RunningRepair running = runningRepairs.get(request);
         if (running == null) {
-            return startRepair(request);
+            return startRepair(coordinator, request);
         }
+        running.coordinator = coordinator;
         if (running.next == null) {
             running.next = new CompletableFuture<>();
         }
         return running.next;
     }
 
-    private CompletableFuture<Long> startRepair(PartitionRepairRequest request) {
+    private CompletableFuture<Long> startRepair(Endpoint coordinator, PartitionRepairRequest request) {
         int range = getRange(request);
         ReplicaLink link = table.getLink(RangeReplica.createId(request.keyspaceId(), range), request.source());
         if (link == null || link.replica.isDiscarding()) {
@@ -92,9 +101,9 @@ public final class PartitionRepairer {
                     new TransferException(MAX_RUNNING_REPAIR_COUNT + " partitions are being repaired already"));
         }
         repairCount++;
-        var running = new RunningRepair();
+        var running = new RunningRepair(coordinator);
         runningRepairs.put(request, running);
-        return pullFactory
+        return selectPullFactory(link, coordinator)
                 .createPartitionPull(link, request.key())
                 .run(_ -> {})
                 .whenComplete((_, _) -> startNextRepair(request, running))
@@ -102,6 +111,22 @@ public final class PartitionRepairer {
                     requireCountingRepair(link.replica, request);
                     return response.ageNanos();
                 });
+    }
+
+    /** The coordinator has just read both replicas, so it relays the pull if their latest round has failed. */
+    private Pull.Factory selectPullFactory(ReplicaLink link, Endpoint coordinator) {
+        if (link.peer.isReachable()
+                || coordinator.address().equals(link.peer.endpoint.address())
+                || coordinator.address().equals(context.rpc().getLocalEndpoint().address())
+                || !context.metadataView().get().isEnabled(ClusterFeature.RELAYED_PULLS)) {
+            return pullFactory;
+        }
+        var relayed = new ConvergenceContext(
+                context.settings(),
+                context.transfer().withRelay(coordinator),
+                context.cluster(),
+                context.metadataView());
+        return new Pull.Factory(relayed, pullFactory.table(), pullFactory.store());
     }
 
     /**
@@ -124,7 +149,7 @@ public final class PartitionRepairer {
         runningRepairs.remove(request);
         CompletableFuture<Long> next = finished.next;
         if (next != null) {
-            var _ = startRepair(request)
+            var _ = startRepair(finished.coordinator, request)
                     .handle((result, failure) ->
                             failure == null ? next.complete(result) : next.completeExceptionally(failure));
         }

@@ -8,6 +8,7 @@ import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.RowListWriter;
 import dev.tutti.core.data.RowSlice;
 import dev.tutti.core.runtime.Endpoint;
+import dev.tutti.core.runtime.RpcRelay;
 import dev.tutti.replication.convergence.pull.PullProtocol.PullRequest;
 import dev.tutti.replication.convergence.pull.PullProtocol.PullResponse;
 import dev.tutti.replication.convergence.round.ResponderContext;
@@ -52,7 +53,7 @@ public final class PullResponder {
 
     public void start() {
         transferSource.start();
-        context.rpc().register(PullProtocol.OPEN, this::open);
+        RpcRelay.registerMethod(context.rpc(), PullProtocol.OPEN, this::open);
     }
 
     private CompletableFuture<PullResponse> open(Endpoint sender, PullRequest request) {

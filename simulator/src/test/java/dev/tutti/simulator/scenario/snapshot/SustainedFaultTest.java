@@ -3,10 +3,12 @@ package dev.tutti.simulator.scenario.snapshot;
 import static dev.tutti.replication.request.ConsistencyLevel.QUORUM;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.cluster.ClusterSettings;
 import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.replication.snapshot.SnapshotBatches.ExportRequest;
 import dev.tutti.replication.snapshot.SnapshotBatches.RetentionRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Capture;
+import dev.tutti.simulator.Layouts;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.scenario.Scenario;
@@ -31,6 +33,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SustainedFaultTest {
     private static final Duration FAULT_DURATION = Duration.ofMinutes(1);
     private static final Duration DETECTION_DELAY = Duration.ofSeconds(5);
+    private static final Duration FIRST_EPOCH_DELAY = Duration.ofSeconds(15);
     private static final Duration MAX_STATEMENT_DURATION = Duration.ofSeconds(10);
     private static final Duration STATEMENT_PERIOD = Duration.ofSeconds(4);
     private static final int KEYS_PER_COORDINATOR = 4;
@@ -44,7 +47,8 @@ class SustainedFaultTest {
     private int nextKey;
 
     private void createCluster(int nodeCount, int faultyIndex) {
-        scenario = new Scenario(1, nodeCount, 3);
+        scenario = new Scenario(
+                1, Layouts.createFixedLayout(nodeCount, 3, 3_600, ClusterSettings.DEFAULT.probeInterval()));
         scenario.resumeHints();
         faulty = scenario.getNode(faultyIndex);
         saver = scenario.getNode((faultyIndex + 1) % nodeCount);
@@ -168,7 +172,7 @@ class SustainedFaultTest {
                     () -> coordinators.forEach(coordinator -> IntStream.range(0, KEYS_PER_COORDINATOR)
                             .forEach(_ -> sequences.add(runStatements(coordinator, nextKey++)))));
         }
-        scenario.simulation.runFor(DETECTION_DELAY);
+        scenario.simulation.runFor(FIRST_EPOCH_DELAY);
         for (int index = 0; scenario.simulation.getNowNanos() < endNanos; index++) {
             var retention = new RetentionRequest(String.valueOf(index));
             scenario.simulation.await(
