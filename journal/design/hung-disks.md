@@ -12,7 +12,7 @@ The simulator missed them, because it accepted any refusal or timeout during a f
 
 | Part | Rule |
 |---|---|
-| `DiskHealth` | The disk hangs while a running sync is older than 3 s and than `requests.timeout`. The status page, `ForwardingServer` and the steps of snapshots all ask this class |
+| `DiskHealth` | The disk hangs while a running sync is older than 3 s and than `requests.timeout`. The status page, `ForwardingServer`, `MetadataLease` and the steps of snapshots all ask this class |
 | `DecidedEpoch` | If the latest decided epoch plans and routes as the stored one does, a coordinator puts it into its fences, and retains batches by it |
 
 The probes still ask only whether a process answers. The node that has the fault refuses the work, so no peer keeps any state about it, and no message changes.
@@ -46,6 +46,6 @@ the wait for an epoch lasts four intervals, which then left time for the next re
 - Statements that reach the node in the first 3 s of the fault can time out.
 - Once the schema or the roles have changed, the node refuses every statement of its own clients with `IsBootstrapping`, and drivers send it to the next node.
   To plan by the decided epoch, the statement cache, the permission checks and the recording of refused epochs would all need a second version of the metadata. That was not attempted.
-- Once members or replica sets have changed, the node's fences stay behind. Its clients' requests time out for the changed ranges, and for all ranges during a snapshot.
+- Once members or replica sets have changed, it refuses them too. They would otherwise time out for the changed ranges, and for all ranges during a snapshot.
   Routes could come from the decided epoch by the argument above, but the node also has no liveness for a member that it has not stored, and counters and batches judge majorities by the stored epoch.
   So `ExclusionProposer` still excludes nobody while a live member cannot store an epoch.

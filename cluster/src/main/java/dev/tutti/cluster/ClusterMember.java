@@ -245,6 +245,11 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
         return context.rpc();
     }
 
+    /** Sets what tells the {@link MetadataLease} whether this node's disk hangs. Call it on the control loop. */
+    public void setHungDiskSource(BooleanSupplier source) {
+        lease.setHungDiskSource(source);
+    }
+
     /** See {@link RemovalGuard#setHeldRangeSource}. Call it on the control loop. */
     public void setHeldRangeSource(Supplier<CompletableFuture<List<RemovalGuard.HeldRanges>>> source) {
         removals.setHeldRangeSource(source);

@@ -96,6 +96,7 @@ public final class DataNode {
                 contexts.getFirst().diskHealth());
         DeletionMigrator.start(cluster, controlLoop);
         cluster.setHeldRangeSource(this::listHeldRanges);
+        cluster.setHungDiskSource(contexts.getFirst().diskHealth()::isHung);
         HandoverReceiver.register(controlRpc, contexts.getFirst(), routers.getFirst());
         var parts = new PartOpener(environment.fileSystem(), environment.objectStores());
         shards.forEach(shard ->

@@ -1,5 +1,6 @@
 package dev.tutti.cluster.log;
 
+import java.util.function.BooleanSupplier;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.QuorumPolicy;
 import java.util.HashSet;
@@ -13,10 +14,12 @@ import org.slf4j.LoggerFactory;
 /**
  * Tells whether this node may plan statements by its published schema and roles. A statement that changes them waits
  * only so long for an unresponsive member, so the lease must end within that time unless the node can receive the
- * announcement and publish its epoch. Renewal is local and sends nothing. It stops in four cases:
+ * announcement and publish its epoch. Renewal is local and sends nothing. It stops in five cases:
  *
  * <ul>
  *   <li>The node knows a later schema or later roles than it can make durable, as with a full disk.
+ *   <li>Its disk hangs, and it knows other members or replica sets than it has stored. Replicas would fence its requests,
+ *       which would then time out. Drivers send a refused statement to another node instead.
  *   <li>An earlier process has recorded an epoch for which it refused statements, and the node has not fetched it again.
  *   <li>The first peer that this process reached has a later epoch, which a full disk may have made the node forget.
  *   <li>The lease has expired, as after a pause. The node then first fetches from a majority of the acceptors. If they
@@ -53,6 +56,7 @@ public final class MetadataLease {
     private @Nullable CompletableFuture<Boolean> renewal;
 
     private boolean isRefusing;
+    private BooleanSupplier isDiskHung = () -> false;
 
     /** The epoch of the first peer that this process reached, or 0. */
     private long firstPeerEpoch;
@@ -69,6 +73,10 @@ public final class MetadataLease {
         lastTickNanos = context.getNowNanos();
         expiryNanos = lastTickNanos + context.toNanos(lacksEpoch ? -LEASE_INTERVALS : LEASE_INTERVALS);
         context.loop().scheduleRepeatedly(context.toNanos(RENEWAL_INTERVALS), this::tick);
+    }
+
+    public void setHungDiskSource(BooleanSupplier source) {
+        isDiskHung = source;
     }
 
     public boolean isValid(long nowNanos) {
@@ -198,6 +206,9 @@ public final class MetadataLease {
         if (lacksKnownEpoch() || !context.log().getHead().hasSameSchemaAndRoles(context.getMetadata())) {
             return;
         }
+        if (hasUnstorableRoutes()) {
+            return;
+        }
         expiryNanos = lastTickNanos + context.toNanos(LEASE_INTERVALS);
         isRefusing = false;
         refusal.setEpoch(0);
@@ -206,6 +217,12 @@ public final class MetadataLease {
         if (completedRenewal != null) {
             completedRenewal.complete(true);
         }
+    }
+
+    private boolean hasUnstorableRoutes() {
+        return context.log().getDecidedEpoch().unchangedSinceEpoch()
+                        > context.getMetadata().getEpoch()
+                && isDiskHung.getAsBoolean();
     }
 
     /** The fetches that follow one stall. */

@@ -105,7 +105,7 @@ public final class CqlShard {
             if (!isValid) {
                 throw new CqlException(
                         ErrorCode.IS_BOOTSTRAPPING,
-                        "This node cannot store the latest schema and roles, as when its disk is full; nothing was executed");
+                        "This node cannot store the latest schema, roles or ring, as when its disk is full or hangs; nothing was executed");
             }
         });
     }

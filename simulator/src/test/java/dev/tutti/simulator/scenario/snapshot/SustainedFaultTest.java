@@ -3,6 +3,7 @@ package dev.tutti.simulator.scenario.snapshot;
 import static dev.tutti.replication.request.ConsistencyLevel.QUORUM;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.ClusterSettings;
 import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.replication.snapshot.SnapshotBatches.ExportRequest;
@@ -87,7 +88,24 @@ class SustainedFaultTest {
 
         requireAvailability(scenario.cluster.listNodes(node -> !node.equals(faulty)), true);
 
-        // Drivers send a statement to the next node after this error.
+        requireRefusalAtFaultyNode();
+    }
+
+    @Test
+    void servesOtherCoordinatorsWhileDiskHangsAndRingChanges() {
+        createCluster(6, 0);
+        stallDisk();
+        SimulatedNode departing = scenario.getNode(5);
+        scenario.simulation.await(
+                saver.call(node -> node.getCluster().propose(new RingChange.Decommission(departing.getNodeId()))));
+
+        requireAvailability(scenario.cluster.listNodes(node -> !node.equals(faulty) && !node.equals(departing)), false);
+
+        requireRefusalAtFaultyNode();
+    }
+
+    /** Drivers send a statement to the next node after this error. */
+    private void requireRefusalAtFaultyNode() {
         assertThat(scenario.simulation
                         .await(clients.get(faulty).execute(QUORUM, "INSERT INTO music.songs (k) VALUES (0)"))
                         .error())
