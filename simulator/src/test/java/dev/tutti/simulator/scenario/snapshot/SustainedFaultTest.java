@@ -3,8 +3,8 @@ package dev.tutti.simulator.scenario.snapshot;
 import static dev.tutti.replication.request.ConsistencyLevel.QUORUM;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.ClusterSettings;
+import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.replication.snapshot.SnapshotBatches.ExportRequest;
 import dev.tutti.replication.snapshot.SnapshotBatches.RetentionRequest;
