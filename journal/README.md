@@ -43,6 +43,7 @@
 - [Failure detection](design/gossip.md)
 - [The collector, the heap and the number of shards](design/heap.md)
 - [Catch-up by hints or by rounds](design/hints.md)
+- [A node whose disk hangs](design/hung-disks.md)
 - [Imports with original timestamps](design/imports.md)
 - [When a rebuild may discard its old rows](design/keeping-the-last-copy.md)
 - [Keeping pair watermarks across versions and restarts](design/kept-pair-watermarks.md)
@@ -252,6 +253,8 @@
 - [A full node forgot a `TRUNCATE` beside an old disk](bugs/disk-faults/full-node-forgets-truncate.md)
 - [A full node could not confirm its disk after a reboot](bugs/disk-faults/full-rebooted-node.md)
 - [A read of hidden rows started a second rebuild](bugs/disk-faults/hidden-partition-rebuilds-again.md)
+- [A hung disk and a new epoch stopped conditional statements](bugs/disk-faults/hung-disk-blocks-conditions.md)
+- [One hung disk stopped the increments of some counters](bugs/disk-faults/hung-disk-blocks-counters.md)
 - [`trust-disk` left intact blocks hidden](bugs/disk-faults/intact-block-stays-hidden.md)
 - [Deletes within a large partition freed no space on a full disk](bugs/disk-faults/large-partition-full-disk.md)
 - [A lowered factor kept a file with a corrupt trailer](bugs/disk-faults/lowered-factor-keeps-corrupt-trailer.md)
@@ -423,6 +426,7 @@
 - [The purge fence fell behind earlier writes after a stop of all nodes](bugs/replication/purge-fence-recedes-after-stop.md)
 - [With fewer nodes than the factor, quorums shrank while ranges moved](bugs/replication/quorum-shrinks-during-move.md)
 - [A failed read repair blamed a restart](bugs/replication/read-repair-failure-unnamed.md)
+- [A QUORUM read failed if its two replicas differed and had no link](bugs/replication/read-repair-needs-replica-link.md)
 - [Read repairs used up a full replica's reserve, and it stayed full](bugs/replication/read-repair-takes-reserve.md)
 - [A write that had been read was reported as refused](bugs/replication/refused-write-was-visible.md)
 - [The return of a rack overloads the cluster](bugs/replication/return-overloads-cluster.md)
@@ -466,6 +470,7 @@
 
 - [Three faults in a snapshot's export of logged batches](bugs/snapshots/batch-export.md)
 - [A snapshot to a directory failed unless the command ran as the nodes' user](bugs/snapshots/directory-excludes-nodes.md)
+- [A disk that hung during an upload stopped all backups](bugs/snapshots/hung-disk-stalls-schedule.md)
 - [Rows of a restore arrived after a TRUNCATE](bugs/snapshots/restore-after-truncate.md)
 - [Four ordinary cases blocked a snapshot or a restore for good](bugs/snapshots/restore-cannot-be-repeated.md)
 - [A restore continued the interrupted restore of another keyspace](bugs/snapshots/restore-continues-other-table.md)
@@ -503,6 +508,7 @@
 - [A snapshot took the field names of a recreated type](bugs/snapshots/snapshot-recreated-type.md)
 - [One replica's damaged file stood in for another's intact copy](bugs/snapshots/snapshot-shared-damaged-file.md)
 - [A snapshot left out tables and columns that its contact had not heard of](bugs/snapshots/snapshot-stale-schema.md)
+- [A snapshot stopped all requests through a node with a hung disk](bugs/snapshots/snapshot-stops-hung-coordinator.md)
 - [With a rack down, a keyspace with two copies failed the snapshot](bugs/snapshots/snapshot-two-copies-rack-down.md)
 - [A table with `gc_grace_seconds = 0` failed every snapshot on slow disks](bugs/snapshots/zero-grace-fails-snapshots.md)
 

@@ -6,9 +6,9 @@ import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.replication.replica.Fence;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -17,11 +17,13 @@ import java.util.function.Supplier;
  * is judged by it. Confined to the shard's event loop.
  */
 public final class ShardMetadata implements Supplier<ClusterMetadata> {
+    private record FenceWaiter(long epoch, CompletableFuture<Boolean> result) {}
+
     private final EventLoop loop;
     private final MetadataView cluster;
     private final List<Runnable> listeners = new ArrayList<>();
     private final List<Runnable> fenceListeners = new ArrayList<>();
-    private final Map<CompletableFuture<Boolean>, Long> fenceEpochsByWaiter = new LinkedHashMap<>();
+    private final Set<FenceWaiter> fenceWaiters = new LinkedHashSet<>();
     private ClusterMetadata current;
     private long rolesEpoch;
 
@@ -64,11 +66,10 @@ public final class ShardMetadata implements Supplier<ClusterMetadata> {
         if (equivalentEpoch > fenceEpoch) {
             setFenceEpoch(equivalentEpoch);
         }
-        fenceEpochsByWaiter.entrySet().stream()
-                .filter(entry -> entry.getValue() <= fenceEpoch)
-                .map(Map.Entry::getKey)
+        fenceWaiters.stream()
+                .filter(waiter -> waiter.epoch() <= fenceEpoch)
                 .toList()
-                .forEach(waiter -> waiter.complete(true));
+                .forEach(waiter -> waiter.result().complete(true));
     }
 
     private void setFenceEpoch(long epoch) {
@@ -110,10 +111,10 @@ public final class ShardMetadata implements Supplier<ClusterMetadata> {
         if (fenceEpoch >= epoch) {
             return CompletableFuture.supplyAsync(() -> true, loop);
         }
-        var waiter = new CompletableFuture<Boolean>();
-        fenceEpochsByWaiter.put(waiter, epoch);
-        loop.requireSuccess(fetchEpoch(epoch, sourceAddress).thenAccept(waiter::complete));
-        return waiter.whenComplete((_, _) -> fenceEpochsByWaiter.remove(waiter));
+        var waiter = new FenceWaiter(epoch, new CompletableFuture<>());
+        fenceWaiters.add(waiter);
+        loop.requireSuccess(fetchEpoch(epoch, sourceAddress).thenAccept(waiter.result()::complete));
+        return waiter.result().whenComplete((_, _) -> fenceWaiters.remove(waiter));
     }
 
     /** Completes on the shard's loop with whether the epoch, which the node at sourceAddress has, was applied. */
