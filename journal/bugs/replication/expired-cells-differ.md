@@ -15,4 +15,5 @@ would keep a full disk from freeing space while a replica is absent.
 
 **Cost.** The flag shares a byte with the direction of the read, and the hash is cheaper. The bug remains until the cluster speaks protocol version 6. A read that is repeated for a real difference still sees these cells differ.
 
-**Tests.** `StorageFaultTest.readsWithoutRepairAfterOneReplicaHasDroppedExpiredValue` and `DeletedRowsTest.usesSummaryOnlyForItsKindOfHash`.
+**Tests.** `DeletedRowsTest.keepsHashOfExpiredCellWhoseValueCompactionErases` and `usesSummaryOnlyForItsKindOfHash`. On three real nodes, none of 376 reads then took over 0.6 s, and none caused a repair.
+No test in CI shows that the coordinator sets the flag. A simulator scenario with one expired cell also passed with the feature disabled, for a reason that was not found, and was removed.

@@ -8,6 +8,8 @@ import static dev.tutti.storage.TestMutations.createRowKey;
 import static dev.tutti.storage.TestMutations.createSlice;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.core.bytes.ByteReader;
+import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
@@ -49,6 +51,35 @@ class DeletedRowsTest {
         assertFewBlocksAfterFirstRead(
                 repairedHlcTime,
                 row -> createDelete(KEY, RowKeys.createRangeTombstoneKey(createSlice(row, row + 1)), 1));
+    }
+
+    @Test
+    void keepsHashOfExpiredCellWhoseValueCompactionErases() {
+        fixture.write(TestMutations.createMutation(
+                KEY,
+                createRowKey(0),
+                1,
+                writer -> writer.writeCell(TestMutations.COLUMN_ID, null, 1, 5, new byte[8], 0, 8)));
+        long fullHash = readOmittedHash(false);
+        long expected = readOmittedHash(true);
+
+        fixture.policy = new TestPolicy(RetentionPolicy.NONE, RetentionPolicy.NONE, List.of(), List.of(), 6_000_000);
+        fixture.await(fixture.engine.flush());
+        fixture.await(fixture.engine.compact());
+        fixture.restartAfterPowerLoss();
+
+        assertThat(readOmittedHash(false)).as("hash that covers the value").isNotEqualTo(fullHash);
+        assertThat(readOmittedHash(true)).isNotZero().isEqualTo(expected);
+    }
+
+    /** Passes the command through its wire format, as for a remote replica. */
+    private long readOmittedHash(boolean omitsExpiry) {
+        var encoded = new ByteWriter();
+        new ReadCommand(KEY, List.of(RowSlice.ALL), false, 1, 10)
+                .withVisibility(List.of(), 0, 1, omitsExpiry)
+                .writeTo(encoded);
+        return fixture.await(fixture.startRead(ReadCommand.readFrom(new ByteReader(encoded.toByteArray()))))
+                .omittedHash();
     }
 
     /** The cluster enables the second kind of hash while summaries with the first are cached. */

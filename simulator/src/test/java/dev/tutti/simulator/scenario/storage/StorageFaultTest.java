@@ -169,27 +169,6 @@ class StorageFaultTest {
         scenario.requireAllReplicas(key);
     }
 
-    @Test
-    void readsWithoutRepairAfterOneReplicaHasDroppedExpiredValue() {
-        scenario.converge();
-        scenario.getNode(2).getMachine().killProcess();
-        List<SimulatedNode> present = List.of(node, scenario.getNode(1));
-        scenario.writeOnlyTo(present, key, createExpiringValue());
-        scenario.writeOnlyTo(present, key, scenario.createValue(1, 1));
-        scenario.simulation.runFor(Scenario.GRACE.multipliedBy(2));
-        scenario.compact(node);
-
-        assertThat(scenario.readFrom(present, key)).containsExactly(1);
-
-        assertThat(present.stream()
-                        .flatMap(replica -> IntStream.range(0, replica.getShardCount())
-                                .mapToObj(shard -> replica.getDataNode()
-                                        .getShard(shard)
-                                        .convergence()
-                                        .getStatus())))
-                .allMatch(status -> status.counters().readRepairCount() == 0, "has no read repair");
-    }
-
     private Atom createExpiringValue() {
         long timestamp = scenario.getTimestamp();
         return Atom.ofValue(
