@@ -5,10 +5,12 @@ import static dev.tutti.storage.TestMutations.createDelete;
 import static dev.tutti.storage.TestMutations.createInsert;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RowKeys;
 import dev.tutti.core.data.Tokens;
 import java.lang.management.ManagementFactory;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
@@ -70,17 +72,17 @@ class ScanAcrossFlushTest {
         List<PartitionKey> rangeKeys = keys.stream()
                 .filter(key -> Tokens.getRange(key.token(), EngineFixture.RANGE_COUNT) == 0)
                 .toList();
-        int valueBytes = 2 << 20;
         PartitionScanner scanner = fixture.engine.openScanner(ALL_ATOMS);
-        rangeKeys.forEach(key -> fixture.write(createInsert(key, 0, 10, new byte[valueBytes])));
+        List<WeakReference<byte[]>> writes =
+                rangeKeys.stream().map(this::writeLargeValue).toList();
         scanner.nextPartition();
-        long initialHeapBytes = measureLiveHeapBytes();
+        assertThat(countRetainedWrites(writes)).isEqualTo(writes.size());
 
         fixture.await(isDiscarded ? fixture.engine.discard(null, ALL_RANGES, 10) : fixture.engine.flush());
 
-        assertThat(initialHeapBytes - measureLiveHeapBytes())
-                .as("released bytes")
-                .isGreaterThan((long) rangeKeys.size() * valueBytes / 2);
+        assertThat(countRetainedWrites(writes))
+                .as("only the current partition stays")
+                .isLessThanOrEqualTo(1);
         assertThat(EngineFixture.drainScanner(scanner)).hasSize(rangeKeys.size() - 1);
     }
 
@@ -106,6 +108,17 @@ class ScanAcrossFlushTest {
         fixture.simulation.runFor(Duration.ofSeconds(1));
 
         assertThat(EngineFixture.drainScanner(scanner)).containsExactlyEntriesOf(expected);
+    }
+
+    private WeakReference<byte[]> writeLargeValue(PartitionKey key) {
+        Mutation mutation = createInsert(key, 0, 10, new byte[2 << 20]);
+        fixture.write(mutation);
+        return new WeakReference<>(mutation.rows());
+    }
+
+    private static long countRetainedWrites(List<WeakReference<byte[]>> writes) {
+        System.gc();
+        return writes.stream().filter(rows -> !rows.refersTo(null)).count();
     }
 
     private static long measureLiveHeapBytes() {
