@@ -62,6 +62,7 @@ Stored data of earlier commits may lack these components, so their readers must 
 | `isMoveCancelled` | A member in the metadata | `cancel-move` reverses the state |
 | `pendingChanges`, `recentTruncations`, `intents`, `statementRecords`, `batchRetentions` | The metadata's schema | The list is empty |
 | `tuningValues`; `column` | A table's options; a column drop | No tuning option was set; the dropped column's kind and type are unknown |
+| `batchFloorMicros` | A table's grace policy | No earlier period limits logged batches |
 | `movePhase` | A replica set | A move is joint throughout |
 | `repeats` | A run of a keyspace's replica sets | No later run has the same value |
 | `clusterMicros`, `confirmedMicros` | Log entries and column drops of the metadata | The wall time counts |

@@ -1,6 +1,8 @@
 package dev.tutti.cluster.metadata;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ties purging to the refusal of backdated writes: a timestamp that may be purged at some time is refused at every
@@ -10,15 +12,22 @@ import java.util.concurrent.TimeUnit;
  * @param creationMicros the wall time at which the table was created or last truncated
  * @param timestampFloorMicros the highest timestamp that an earlier grace period refused, or {@link Long#MIN_VALUE}
  * @param pauseEndMicros the time before which the table purges nothing, because its period was lowered; 0 if it never was
+ * @param batchFloorMicros the highest timestamp that an earlier grace period refused to a logged batch; null if the period has
+ *     not changed since protocol version 6
  */
-public record GracePolicy(long graceMicros, long creationMicros, long timestampFloorMicros, long pauseEndMicros) {
+public record GracePolicy(
+        long graceMicros,
+        long creationMicros,
+        long timestampFloorMicros,
+        long pauseEndMicros,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long batchFloorMicros) {
     /** The period of a table in import mode. It is over 100,000 years, yet adding a time to it cannot overflow. */
     public static final long ENDLESS_GRACE_MICROS = Long.MAX_VALUE / 2;
 
     private static final long MAX_CREATION_LEAD_MICROS = TimeUnit.SECONDS.toMicros(10);
 
     public GracePolicy(long graceMicros, long creationMicros, long timestampFloorMicros) {
-        this(graceMicros, creationMicros, timestampFloorMicros, 0);
+        this(graceMicros, creationMicros, timestampFloorMicros, 0, null);
     }
 
     /**
@@ -39,6 +48,12 @@ public record GracePolicy(long graceMicros, long creationMicros, long timestampF
     /** Returns the highest timestamp that is refused at hlcTimeMicros. */
     public long getRefusalHorizonMicros(long hlcTimeMicros) {
         return Math.max(timestampFloorMicros, getPurgeHorizonMicros(hlcTimeMicros));
+    }
+
+    /** Returns the highest timestamp that a logged batch may not have at nowMicros: that of half a grace period earlier. */
+    public long getBatchHorizonMicros(long nowMicros) {
+        long horizon = getRefusalHorizonMicros(nowMicros + Math.ceilDiv(graceMicros, 2));
+        return batchFloorMicros == null ? horizon : Math.max(horizon, batchFloorMicros);
     }
 
     /** Says which timestamps are refused at hlcTimeMicros, why, and how to import them. */
@@ -73,15 +88,24 @@ public record GracePolicy(long graceMicros, long creationMicros, long timestampF
         }
         long newPauseEndMicros =
                 pausesPurging && newGraceMicros < graceMicros ? nowMicros + newGraceMicros : pauseEndMicros;
-        return new GracePolicy(newGraceMicros, creationMicros, getRefusalHorizonMicros(nowMicros), newPauseEndMicros);
+        return new GracePolicy(
+                newGraceMicros,
+                creationMicros,
+                getRefusalHorizonMicros(nowMicros),
+                newPauseEndMicros,
+                pausesPurging ? null : getBatchHorizonMicros(nowMicros));
     }
 
     public GracePolicy withCreation(long newCreationMicros) {
-        return new GracePolicy(graceMicros, newCreationMicros, timestampFloorMicros, pauseEndMicros);
+        return new GracePolicy(graceMicros, newCreationMicros, timestampFloorMicros, pauseEndMicros, batchFloorMicros);
     }
 
     public GracePolicy raiseFloor(long floorMicros) {
         return new GracePolicy(
-                graceMicros, creationMicros, Math.max(timestampFloorMicros, floorMicros), pauseEndMicros);
+                graceMicros,
+                creationMicros,
+                Math.max(timestampFloorMicros, floorMicros),
+                pauseEndMicros,
+                batchFloorMicros);
     }
 }

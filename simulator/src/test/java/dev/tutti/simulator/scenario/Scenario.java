@@ -240,9 +240,7 @@ public final class Scenario {
 
     /** Converges, and waits until every tombstone so far may be purged. */
     public void passGrace() {
-        converge();
-        long startMicros = getTimestamp();
-        cluster.waitUntilSettled(startMicros + GRACE.toNanos() / 1_000);
+        long startMicros = advanceWatermarksByGrace();
         cluster.waitUntilNone(() -> cluster.getTable(SimulatedCluster.TABLES.getFirst())
                                         .gracePolicy()
                                         .graceMicros()
@@ -251,6 +249,14 @@ public final class Scenario {
                 ? Optional.empty()
                 : Optional.of("purging waits for the survey of logged batches"));
         converge();
+    }
+
+    /** Returns a timestamp above all earlier writes, which the watermarks have passed by the grace period. */
+    private long advanceWatermarksByGrace() {
+        converge();
+        long startMicros = getTimestamp();
+        cluster.waitUntilSettled(startMicros + GRACE.toNanos() / 1_000);
+        return startMicros;
     }
 
     private boolean mayPurge(SimulatedNode node, long timestamp) {
@@ -264,6 +270,17 @@ public final class Scenario {
     /** Passes the grace period, and compacts until no tombstone and no moved data is left. */
     public void purge() {
         passGrace();
+        compactGarbage();
+    }
+
+    /** As {@link #purge}, if only ballot tables have garbage. They do not wait for the survey of logged batches. */
+    public void purgeBallots() {
+        advanceWatermarksByGrace();
+        converge();
+        compactGarbage();
+    }
+
+    private void compactGarbage() {
         cluster.waitUntilNone(() -> {
             cluster.getNodes().forEach(this::compact);
             return inspectReplicas().findGarbage();

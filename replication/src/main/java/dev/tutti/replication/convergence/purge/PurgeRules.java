@@ -130,15 +130,19 @@ public final class PurgeRules {
         }
     }
 
-    /** Has no effect if the latest release has the same horizons. */
+    /** Has no effect if the latest release has the same horizons, or if a range may still need each of the retained ones. */
     public void addRelease(PurgeRelease release) {
         if (!releases.isEmpty() && releases.getFirst().horizonsByTableId().equals(release.horizonsByTableId())) {
             return;
         }
-        releases.addFirst(release);
-        if (releases.size() > MAX_RELEASE_COUNT) {
-            releases.removeLast();
+        if (releases.size() == MAX_RELEASE_COUNT) {
+            PurgeRelease oldest = releases.removeLast();
+            if (releases.getLast().minWatermark() > table.getMinDurableWatermark()) {
+                releases.addLast(oldest);
+                return;
+            }
         }
+        releases.addFirst(release);
         raiseTimestampFloors(lastClosedTimestamp);
     }
 

@@ -1,7 +1,6 @@
 package dev.tutti.replication.request.batch;
 
 import dev.tutti.cluster.metadata.ClusterMetadata;
-import dev.tutti.cluster.metadata.GracePolicy;
 import dev.tutti.cluster.metadata.InternalTable;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.data.Mutation;
@@ -48,11 +47,6 @@ final class BatchAdmission {
         writeWindowMicros = 2 * (TimeUnit.NANOSECONDS.toMicros(timeoutNanos) + maxClockOffsetMicros);
     }
 
-    /** Returns the highest timestamp that is refused at nowMicros: that of half a grace period earlier. */
-    private static long computeHorizon(GracePolicy policy, long nowMicros) {
-        return policy.getRefusalHorizonMicros(nowMicros + Math.ceilDiv(policy.graceMicros(), 2));
-    }
-
     /** Returns a mutation that is too old for a new batch. Call {@link #reserveDeadline} in the same task. */
     @Nullable
     OldMutation findOldMutation(List<Mutation> mutations, long[] minTimestamps) {
@@ -66,11 +60,11 @@ final class BatchAdmission {
         return null;
     }
 
-    /** A promise outlasts a change of the grace period. */
+    /** A promise outlasts a change of the grace period, also one that was decided after the time in its log entry. */
     private long findRefusedTimestamp(TableMetadata table) {
         return Math.max(
                 Math.max(
-                        computeHorizon(table.gracePolicy(), getClusterMicros()),
+                        table.gracePolicy().getBatchHorizonMicros(getClusterMicros()),
                         shard.convergence().getTimestampFloor(table.id())),
                 promisedHorizonsByTableId.getOrDefault(table.id(), Long.MIN_VALUE));
     }
@@ -94,7 +88,7 @@ final class BatchAdmission {
         for (int tableId : shard.convergence().getPurgeRules().getHeldTableIds()) {
             TableMetadata table = Objects.requireNonNull(shard.metadata().get().getTable(tableId));
             long horizon = InternalTable.findKind(tableId) == null
-                    ? computeHorizon(table.gracePolicy(), closedTimestamp)
+                    ? table.gracePolicy().getBatchHorizonMicros(closedTimestamp)
                     : closedTimestamp - 1;
             horizons.put(tableId, Math.max(horizon, promisedHorizonsByTableId.getOrDefault(tableId, Long.MIN_VALUE)));
         }

@@ -29,9 +29,11 @@ final class CoordinatedBatch extends BatchExecution {
     private void logEntry(RequestTime time, ClockDependency clockDependency, Runnable logListener) {
         OldMutation old = coordinator.admission.findOldMutation(entry.mutations(), minTimestamps);
         if (old != null) {
-            fail(new RequestFailure.Invalid("timestamp " + old.timestamp()
-                    + " is older than half the grace period of table " + old.tableName()
-                    + ", which is the limit for a logged batch. Use an UNLOGGED batch"));
+            fail(
+                    new RequestFailure.Invalid(
+                            "timestamp " + old.timestamp()
+                                    + " is older than half the grace period of table " + old.tableName()
+                                    + ", or was so before that period or import_mode changed. That is the limit for a logged batch. Use an UNLOGGED batch"));
             return;
         }
         BatchState state = coordinator.hasUnlimitedReplays() ? BatchState.OPEN : BatchState.LOGGED;

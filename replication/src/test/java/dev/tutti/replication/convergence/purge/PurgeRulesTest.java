@@ -42,6 +42,16 @@ class PurgeRulesTest {
     }
 
     @Test
+    void keepsAReleaseThatItNeedsHoweverManyFollow() {
+        long watermark = advanceWatermark();
+        for (int index = 1; index <= 1_000; index++) {
+            shard.purgeRules.addRelease(new PurgeRelease(watermark + index, Map.of(tableId, Long.MAX_VALUE - index)));
+        }
+
+        assertThat(getHorizon()).isEqualTo(watermark - GRACE_MICROS);
+    }
+
+    @Test
     void purgesUpToDurableWatermarkMinusGracePeriod() {
         assertThat(getHorizon()).isEqualTo(RetentionPolicy.NONE);
         long watermark = advanceWatermark();

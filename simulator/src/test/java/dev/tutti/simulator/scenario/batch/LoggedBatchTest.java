@@ -322,6 +322,21 @@ class LoggedBatchTest {
         assertThat(batches.readValues(FIRST_TABLE, SECOND_TABLE)).containsExactly(1, 1);
     }
 
+    /** The replicas may purge by the release of the former period for as long as a batch is open. */
+    @Test
+    void refusesAfterARestartWhatTheGracePeriodRefusedBeforeItWasRaised() {
+        var batches = new BatchScenario(SHORT_GRACE_SECONDS, false);
+        batches.simulation.runFor(Duration.ofSeconds(SHORT_GRACE_SECONDS));
+        batches.execute("ALTER TABLE " + FIRST_TABLE + " WITH gc_grace_seconds = " + 10 * SHORT_GRACE_SECONDS);
+        String batch = batches.backdateBatch(BATCH, 0.75 * SHORT_GRACE_SECONDS);
+        batches.coordinator.getMachine().killProcess();
+        batches.coordinator.start();
+        batches.simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(batches.simulation.await(batches.start(QUORUM, batch)).message())
+                .contains("limit for a logged batch");
+    }
+
     /** No replay can read the entry, before it is older than the new period. */
     @ParameterizedTest
     @ValueSource(ints = {0, 90})

@@ -269,7 +269,7 @@ class ReadConfirmationTest {
         scenario.converge();
         scenario.simulation.runFor(REPAIR_TIME);
 
-        assertThat(scenario.getCopy(scenario.getNode(0), key)).isEmpty();
+        assertThat(scenario.getCopy(scenario.getNode(0), key)).containsExactly(2);
         assertThat(scenario.getCopy(holder, key)).containsExactly(2);
         assertThat(readUnchecked(key).rows()).isNotEmpty();
     }

@@ -91,7 +91,7 @@ class PreemptedProposalTest {
         assertThat(shortGrace.read(shortGrace.second)).containsExactly(7);
         shortGrace.holdNothing();
         shortGrace.resumeRepair();
-        shortGrace.scenario.purge();
+        shortGrace.scenario.purgeBallots();
         // The partition cache would still return the purged record. It admits a partition at its second read.
         for (int index = 0; index < 200; index++) {
             String delete = "DELETE FROM " + TABLE + " WHERE k = " + (2 + index / 4) + " AND c = 1 IF EXISTS";
