@@ -222,6 +222,7 @@
 - [Updates of other columns fail a large response that selects an inexact key](bugs/cql/exact-clustering-reports-change.md)
 - [The result of a failed condition differed from Cassandra's](bugs/cql/failed-condition-result.md)
 - [Writes at the head of a partition failed large limits and filtered pages](bugs/cql/head-writes-fail-large-response.md)
+- [An append that was marked as idempotent was applied twice](bugs/cql/idempotent-append-applied-twice.md)
 - [A delayed conditional DELETE removed the same client's next lease](bugs/cql/late-conditional-write.md)
 - [A SELECT of 296 characters blocked a shard for half an hour](bugs/cql/nested-type-hints.md)
 - [A column change between two pages put values under the wrong names](bugs/cql/paging-wrong-columns.md)
@@ -236,6 +237,7 @@
 - [The cells of a tuple key hid rows from b18cc03 during an upgrade](bugs/cql/tuple-cells-during-upgrade.md)
 - [A pause during a round made a replica skip writes for good](bugs/cql/unanswerable-total-matches-zero.md)
 - [Four results differed from Cassandra's without being documented](bugs/cql/undocumented-cql-differences.md)
+- [A retry during the upgrade doubled a replaced list](bugs/cql/upgrade-doubles-replaced-list.md)
 - [Five results differed from Cassandra's](bugs/cql/values-differ-from-cassandra.md)
 - [A duration of zero was exported as nothing](bugs/cql/zero-duration.md)
 
@@ -325,6 +327,7 @@
 - [A rolling restart failed conditional writes with an unknown outcome](bugs/drivers/restart-fails-conditional-writes.md)
 - [Tutti's own events made drivers abort running requests](bugs/drivers/ring-change-aborts-requests.md)
 - [Open sessions kept a node's old rack](bugs/drivers/set-rack-without-event.md)
+- [Equal increments of Python clients with different clocks time out](bugs/drivers/skewed-clients-time-out.md)
 
 ## bugs/limits
 

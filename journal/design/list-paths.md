@@ -49,6 +49,22 @@ A replacement must have the same paths [in any request](../bugs/cql/repeated-lis
 
 The first two need to know a later operation. Such a batch is evaluated twice. Rewriting the encoded rows was rejected, because an edit of the same statement holds copies of them.
 
+## Paths across the upgrade
+
+A repetition must get the paths of its first attempt, whichever release coordinated that. The new paths [doubled lists in a mixed cluster](../bugs/cql/upgrade-doubles-replaced-list.md).
+
+| Option | Result |
+|---|---|
+| Switch when the cluster feature is enabled | Doubles the retries that span the switch, and every later replay |
+| Merge equal replacements on read | Old coordinators still return both, and an edit by index would have to find both cells |
+| Write the new paths, and tombstones on the old ones | Doubles the cells of such writes, and a replay revives the elements that an edit has changed or removed |
+| Choose by the write's timestamp, and record the time of the upgrade in the metadata | **Chosen.** All attempts share the timestamp, so they agree. The other options were only reasoned about |
+
+The epoch that enables the feature records its time. Timestamps below that time plus 15 s get the former paths. That delay covers a client's lead of 2 s and coordinators that apply the epoch late.
+A cluster that was founded with the feature records nothing, and never uses the former paths.
+
+An append goes by the request's default timestamp. Before the upgrade is complete, no repetition is detected, so it has the former hash and merges a retry as e44a114f did. Equal appends of one client can be lost until then.
+
 ## Operations that read
 
 Setting or deleting by index, and removing by value, read the row at the statement's consistency level. I first resolved every index

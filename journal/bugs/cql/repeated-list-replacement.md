@@ -8,6 +8,6 @@
 
 **Fix.** The paths of a replacement [depend only on its elements](../../design/list-paths.md#no-path-identifies-a-retry). The same change gives Cassandra's result for a batch that replaces a list and edits it by index, which [had differed](../../reviews/counters-test.md#open).
 
-**Cost.** Two different replacements of one list in one batch are ordered by hash, and no longer as written. A replacement that e44a114f stored at a later position of its request can still be doubled once.
+**Cost.** Two different replacements of one list in one batch are ordered by hash, and no longer as written. Timestamps from before the upgrade [keep their former paths](upgrade-doubles-replaced-list.md), and this bug with them.
 
 **Tests.** `ListTest.addsNoDuplicateWhenReplacementIsRepeatedInAnotherRequest`, `keepsOrderOfAppendsAroundReplacementInBatch` and `editsStoredElementsInBatchThatAlsoReplacesList`, and the simulator's `EqualListWriteWorkload`.

@@ -137,11 +137,25 @@ final class MetadataBuilder {
                 .toList();
     }
 
+    private long computeListPathUpgradeMicros() {
+        ClusterFeature feature = ClusterFeature.REQUEST_INDEPENDENT_LIST_PATHS;
+        boolean isUpgrade = !base.topology().nodes().isEmpty()
+                && !isEnabled(feature)
+                && feature.isEnabledAt(NodeInfo.findCommonProtocolVersion(nodes.values()));
+        return isUpgrade ? latestMicros : base.topology().listPathUpgradeMicros();
+    }
+
     MetadataCheckpoint toSnapshot() {
         return new MetadataCheckpoint(
                 identity,
                 epoch,
-                new Topology(List.copyOf(nodes.values()), nextNodeId, acceptorIds, targetRing, settledRing),
+                new Topology(
+                        List.copyOf(nodes.values()),
+                        nextNodeId,
+                        acceptorIds,
+                        targetRing,
+                        settledRing,
+                        computeListPathUpgradeMicros()),
                 new Schema(
                         listKeyspaces(),
                         List.copyOf(tables.values()),

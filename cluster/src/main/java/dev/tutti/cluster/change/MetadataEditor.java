@@ -33,7 +33,7 @@ public final class MetadataEditor {
         var empty = new MetadataCheckpoint(
                 identity,
                 0,
-                new Topology(List.of(), 1, List.of(), ring, ring),
+                new Topology(List.of(), 1, List.of(), ring, ring, 0),
                 new Schema(
                         List.of(), List.of(), List.of(), 1, 1, 0, List.of(), List.of(), List.of(), List.of(),
                         List.of()),

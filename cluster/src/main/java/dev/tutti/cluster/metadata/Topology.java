@@ -1,5 +1,7 @@
 package dev.tutti.cluster.metadata;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 
 /**
@@ -9,10 +11,15 @@ import java.util.List;
  * @param acceptorIds the nodes that decide the next epoch, ascending
  * @param targetRing the preference lists towards which ranges move
  * @param settledRing per range, the last preference list that every keyspace reached; drivers are told this one
+ * @param listPathUpgradeMicros when an upgrade enabled the current paths of list elements; 0 before, and in a cluster that was
+ *     founded with them
  */
 public record Topology(
         List<NodeInfo> nodes,
         int nextNodeId,
         List<Integer> acceptorIds,
         RangeTable<int[]> targetRing,
-        RangeTable<int[]> settledRing) {}
+        RangeTable<int[]> settledRing,
+
+        @JsonProperty(required = false) @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+        long listPathUpgradeMicros) {}

@@ -25,6 +25,8 @@ public enum ClusterFeature {
 
     /** Purging waits for the entries of logged batches, so a replay may write timestamps of any age. */
     UNLIMITED_BATCH_REPLAYS(6),
+    /** The paths of a list's replacement omit its position in the request, and those of an append are random. */
+    REQUEST_INDEPENDENT_LIST_PATHS(6),
     /** Replicas remember the recent attempts of statements that are not idempotent. */
     REPEAT_DETECTION(6);
 

@@ -43,7 +43,7 @@ class AcceptorSelectorTest {
 
         Topology topology = metadata.getCheckpoint().topology();
         var withoutIncumbents = new Topology(
-                topology.nodes(), topology.nextNodeId(), List.of(), topology.targetRing(), topology.settledRing());
+                topology.nodes(), topology.nextNodeId(), List.of(), topology.targetRing(), topology.settledRing(), 0);
 
         assertThat(new AcceptorSelector(withoutIncumbents, node -> !node.rack().equals("rack0"))
                         .selectAcceptors(metadata.getNodes()))

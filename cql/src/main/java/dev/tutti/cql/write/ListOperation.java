@@ -27,7 +27,8 @@ sealed interface ListOperation extends CellOperation {
             // The time is the request's even with USING TIMESTAMP, so that appends keep the order in which they were
             // sent.
             WriteExecution write = cells.write();
-            byte[] prefix = write.getListPaths().createPrefix(section, column.id(), write.getDefaultTimestamp(), list);
+            byte[] prefix = write.getListPaths()
+                    .createPrefix(section, column.id(), write.getDefaultTimestamp(), cells.timestamp(), list);
             var input = new ByteReader(list);
             for (int index = 0, count = input.readInt(); index < count; index++) {
                 cells.writeCell(column.id(), ListPaths.createPath(prefix, index), Wire.readBytes(input));

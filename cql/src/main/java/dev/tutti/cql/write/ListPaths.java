@@ -2,6 +2,8 @@ package dev.tutti.cql.write;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.PartitionKey;
@@ -11,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +28,10 @@ import org.jspecify.annotations.Nullable;
  *
  * position counts the operations of the request, and index the elements of an operation. The nonce is random, so no two
  * requests share the cell of an appended element. The paths of a replacement depend only on its elements, so repeating it
- * overwrites the same cells, unless a request also edits that list. See journal/design/list-paths.md. Confined to the shard's loop.
+ * overwrites the same cells, unless a request also edits that list.
+ *
+ * <p>A timestamp from before the upgrade to {@link ClusterFeature#REQUEST_INDEPENDENT_LIST_PATHS} keeps its legacy paths, so that
+ * a repetition overwrites the cells that any release has stored. See journal/design/list-paths.md. Confined to the shard's loop.
  */
 final class ListPaths {
     /** Where an operation puts its elements, in the order of their paths. The ordinal is stored. */
@@ -37,9 +43,17 @@ final class ListPaths {
 
     private static final int LONG_NUMBER_PREFIX = 0xFF;
 
+    /** Covers the lead of a client's clock, and the time until all coordinators have applied the upgrade's epoch. */
+    private static final long UPGRADE_DELAY_MICROS = TimeUnit.SECONDS.toMicros(15);
+
     private record ListId(PartitionKey key, ByteBuffer rowKey, int columnId) {}
 
     private final long nonce;
+    private final @Nullable Long clientHash;
+
+    /** Lower timestamps get legacy paths. */
+    private final long legacyEndMicros;
+
     private final Set<ListId> appendedLists = new HashSet<>();
 
     /** The position of the last replacement of each list that the request has appended to before. */
@@ -53,9 +67,18 @@ final class ListPaths {
     private @Nullable PartitionKey key;
     private byte[] rowKey = Bytes.EMPTY;
     private int operationCount;
+    private boolean hasAppended;
 
-    ListPaths(long nonce) {
+    /** @param clientHash null unless the request has a default timestamp and its client has an id */
+    ListPaths(long nonce, @Nullable Long clientHash, ClusterMetadata metadata) {
         this.nonce = nonce;
+        this.clientHash = clientHash;
+        long upgradeMicros = metadata.getCheckpoint().topology().listPathUpgradeMicros();
+        if (metadata.isEnabled(ClusterFeature.REQUEST_INDEPENDENT_LIST_PATHS)) {
+            legacyEndMicros = upgradeMicros == 0 ? Long.MIN_VALUE : upgradeMicros + UPGRADE_DELAY_MICROS;
+        } else {
+            legacyEndMicros = Long.MAX_VALUE;
+        }
     }
 
     /** Selects the row of the next operations. */
@@ -72,39 +95,68 @@ final class ListPaths {
         return new ListId(requireNonNull(key), ByteBuffer.wrap(rowKey), columnId);
     }
 
-    /** Returns the prefix of the paths of the next operation, which adds the elements of list to columnId at timeMicros. */
-    byte[] createPrefix(Section requestedSection, int columnId, long timeMicros, byte[] list) {
+    /**
+     * Returns the prefix of the paths of the next operation, which adds the elements of list to columnId.
+     *
+     * @param timeMicros the request's default timestamp
+     * @param cellTimestamp that of the new cells
+     */
+    byte[] createPrefix(Section requestedSection, int columnId, long timeMicros, long cellTimestamp, byte[] list) {
+        int position = operationCount++;
+        hasAppended |= requestedSection == Section.APPENDED;
+        int pathPosition = cellTimestamp < legacyEndMicros && !hasAppended ? position : 0;
+        if (timeMicros < legacyEndMicros) {
+            return requestedSection == Section.REPLACED && !hasAppended
+                    ? writeReplacementPrefix(pathPosition, Bytes.computeHash(list), new ByteWriter())
+                            .toByteArray()
+                    : createLegacyPrefix(requestedSection, position, timeMicros, list);
+        }
         ListId listId = getListId(columnId);
         boolean isEdited = editedLists.contains(listId);
         // An edit writes to a stored element's path, which the new elements must follow and must not share.
         Section section = requestedSection == Section.REPLACED && isEdited ? Section.APPENDED : requestedSection;
-        int position = operationCount++;
         var prefix = new ByteWriter();
         if (section == Section.REPLACED) {
             replacedLists.add(listId);
             if (appendedLists.contains(listId)) {
                 replacementPositions.merge(listId, position, Math::max);
             }
-            return writeReplacementPrefix(Bytes.computeHash(list), prefix).toByteArray();
+            return writeReplacementPrefix(pathPosition, Bytes.computeHash(list), prefix)
+                    .toByteArray();
         }
         if (section == Section.APPENDED && !isEdited && position < replacementPositions.getOrDefault(listId, 0)) {
-            writeReplacementPrefix(0, prefix);
+            writeOrderedNumber(position, writeReplacementPrefix(0, 0, prefix));
         } else {
-            prefix.writeByte(section.ordinal()).writeLong(timeMicros ^ Long.MIN_VALUE);
+            writeTimedPrefix(section, timeMicros, position, prefix);
         }
-        writeOrderedNumber(position, prefix);
-        if (section == Section.PREPENDED) {
-            for (int index = 1; index < prefix.length(); index++) {
-                prefix.array()[index] = (byte) ~prefix.array()[index];
-            }
-        } else {
+        if (section == Section.APPENDED) {
             appendedLists.add(listId);
         }
         return prefix.writeLong(nonce).toByteArray();
     }
 
-    private static ByteWriter writeReplacementPrefix(long hash, ByteWriter output) {
-        return output.writeByte(Section.REPLACED.ordinal()).writeByte(0).writeLong(hash);
+    /** A replacement that follows an append is one. An identified client's paths have a hash in place of the nonce. */
+    private byte[] createLegacyPrefix(Section section, int position, long timeMicros, byte[] list) {
+        var prefix = new ByteWriter();
+        long hash = Bytes.computeHash(list);
+        writeTimedPrefix(section == Section.REPLACED ? Section.APPENDED : section, timeMicros, position, prefix);
+        return prefix.writeLong(clientHash == null ? nonce : Bytes.combineHashes(hash, clientHash))
+                .toByteArray();
+    }
+
+    private static void writeTimedPrefix(Section section, long timeMicros, int position, ByteWriter prefix) {
+        prefix.writeByte(section.ordinal()).writeLong(timeMicros ^ Long.MIN_VALUE);
+        writeOrderedNumber(position, prefix);
+        if (section == Section.PREPENDED) {
+            for (int index = 1; index < prefix.length(); index++) {
+                prefix.array()[index] = (byte) ~prefix.array()[index];
+            }
+        }
+    }
+
+    private static ByteWriter writeReplacementPrefix(int position, long hash, ByteWriter output) {
+        writeOrderedNumber(position, output.writeByte(Section.REPLACED.ordinal()));
+        return output.writeLong(hash);
     }
 
     /**
@@ -118,6 +170,7 @@ final class ListPaths {
 
     void restart() {
         operationCount = 0;
+        hasAppended = false;
     }
 
     /** Changes the time of a path in place. A conditional write learns its time only at the replica that applies it. */

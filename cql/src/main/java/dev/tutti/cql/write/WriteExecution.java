@@ -84,7 +84,12 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
 
     ListPaths getListPaths() {
         if (listPaths == null) {
-            listPaths = new ListPaths(attempt.getShard().getLoop().getRandom().nextLong());
+            listPaths = new ListPaths(
+                    attempt.getShard().getLoop().getRandom().nextLong(),
+                    attempt.getOptions().timestampMicros() == QueryOptions.NO_TIMESTAMP
+                            ? null
+                            : attempt.getSession().getClientHash(),
+                    attempt.getPlannedMetadata());
         }
         return listPaths;
     }
