@@ -19,7 +19,8 @@ for appends that are marked as idempotent, as the manual advised. The protocol h
 | A request id in a custom payload | Exact, but it helps no existing program |
 | Find the first attempt in the stored data | Unsound. A counter's writer can crash with the only copy of an increment, which repair spreads after the retry has been applied |
 | An unknown outcome for every equal request | Never wrong, but each of those collisions is an error on a healthy cluster. Their share grows with the rate on one key, to about 1% at 10,000/s |
-| The same, only if the first attempt gave its client a reason to retry | **Chosen** |
+| The same, only if the first attempt gave its client a reason to retry | **Chosen** for the Python driver, which has no `CLIENT_ID` of its own. At first it was chosen for all, which [applied speculative appends twice](../bugs/cql/idempotent-append-applied-twice.md) |
+| An unknown outcome for every equal request of one `CLIENT_ID` | **Chosen** for Java and Node.js, whose default generators never repeat a timestamp |
 
 ## Design
 
@@ -28,7 +29,7 @@ Two quorums intersect, so of two equal attempts at least one learns of the other
 A replica that started within 12 s may have forgotten one. Without a quorum of the others, the coordinator waits for all live replicas, for up to an eighth of the timeout.
 
 An attempt that finds another asks that one's coordinator, after 100 ms in which the close of a connection can arrive. It is executed if the other was refused.
-It is also executed if both connections are open, neither outcome is unknown, and they arrived within 1 s. In every other case, and without an answer, it gets `WriteTimeout`, which is never wrong.
+For the Python driver, it is also executed if both connections are open, neither outcome is unknown, and they arrived within 1 s. In every other case, and without an answer, it gets `WriteTimeout`, which is never wrong.
 It checks its own connection too, because a retry can overtake its first attempt.
 
 The registration is a round of its own. It could share a counter's QUORUM read, but appends have no read, and one mechanism also covers list edits and conditional writes.
@@ -41,7 +42,7 @@ Three nodes and the clients shared three processors. Each Python process had 16 
 |---|---|---|
 | Two processes increment distinct counters, and two nodes are killed in turn | 3 of 37,552 twice, without an error | 0 of 25,110 twice; 4 got `WriteTimeout` |
 | Four processes increment one counter for 25 s | 53,408, exact and without an error | 27,720, exact and without an error |
-| The 64 Java threads, 64,000 appends | 270 to 400 lost | None lost, and no error |
+| The 64 Java threads, 64,000 appends | 270 to 400 lost | None lost, and no error. Since equal requests of one `CLIENT_ID` are never independent, the collisions get `WriteTimeout` |
 
 The machine was overloaded by other work, and each run is a single one, so the counts of increments are no measurement of the cost.
 
@@ -55,7 +56,7 @@ A suspected repetition is not applied even if its first attempt was not either. 
 | Case | Why |
 |---|---|
 | gocql with a retry policy | Each attempt reads the clock again, so nothing tells it from a new statement. No server can fix that |
-| A speculative execution, or a break that only the client notices, within 1 s | The node sees exactly what it sees of two threads. Refusing both cases is the option above with errors on a healthy cluster |
+| In Python, a speculative execution, or a break that only the client notices, within 1 s | The node sees exactly what it sees of two processes. Refusing both cases is the option above with errors on a healthy cluster |
 | Every replica that answers the retry has forgotten or missed the first attempt | Only a synced write before each statement would survive that. Refusing instead would fail the requests of clients with slow clocks in every rolling restart |
 
 `RepeatedStatementTest` has a scenario for each rule. The test of the real Python driver used to hand it an error while its connection stayed open, which the driver itself never does. It now breaks the connection.

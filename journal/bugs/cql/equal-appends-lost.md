@@ -9,6 +9,6 @@
 **Fix.** Every request's appends have a random nonce. Alone, that would have made the retries that the manual recommended append twice, so those are now [detected](../../design/repeated-statements.md), and get an unknown outcome.
 The same holds for a conditional append. Its paths take the time at which it is applied, so its retry had always appended again.
 
-**Cost.** An append of the Java or Node.js driver takes one more round trip between nodes. A retry that used to succeed now gets `WriteTimeout`, and a speculative execution appends twice. The changelog has the upgrade step.
+**Cost.** An append of the Java or Node.js driver takes one more round trip between nodes. A retry that used to succeed now gets `WriteTimeout`, and so does [a colliding thread](idempotent-append-applied-twice.md). The changelog has the upgrade step.
 
 **Tests.** `ListTest.keepsEqualAppendsOfOneMicrosecondFromOneClient`, `RepeatedStatementTest`, and the simulator's `EqualListWriteWorkload`.

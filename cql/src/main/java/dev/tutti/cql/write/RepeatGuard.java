@@ -65,8 +65,11 @@ final class RepeatGuard {
 
     /** Runs write, or else ends the attempt. */
     void runUnlessRepeated(ConsistencyLevel consistency, Failures.WriteType writeType, Runnable write) {
-        var clientAttempt = new ClientAttempt(
-                attempt.getContext().getArrivalNanos(), attempt.getSession().getConnectedFlag());
+        Session session = attempt.getSession();
+        // The Python driver has no id of its own, and several processes may share one that the application sets.
+        boolean isIdentified = session.getClientHash() != null && !session.repeatsAnyStatement();
+        var clientAttempt =
+                new ClientAttempt(attempt.getContext().getArrivalNanos(), session.getConnectedFlag(), isIdentified);
         attempt.getDataService().detectRepeat(key, fingerprint, clientAttempt, consistency, new RequestCallback<>() {
             @Override
             public void onSuccess(Boolean isSuspected) {

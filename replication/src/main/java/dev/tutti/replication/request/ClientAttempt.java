@@ -15,12 +15,21 @@ public final class ClientAttempt {
 
     private final long arrivalNanos;
     private final AtomicBoolean isConnected;
+    private final boolean isIdentified;
     private volatile Outcome outcome = Outcome.PENDING;
 
-    /** @param isConnected is true until the attempt's connection is closed */
-    public ClientAttempt(long arrivalNanos, AtomicBoolean isConnected) {
+    /**
+     * @param isConnected is true until the attempt's connection is closed
+     * @param isIdentified whether the attempt's fingerprint includes an id of the driver's instance
+     */
+    public ClientAttempt(long arrivalNanos, AtomicBoolean isConnected, boolean isIdentified) {
         this.arrivalNanos = arrivalNanos;
         this.isConnected = isConnected;
+        this.isIdentified = isIdentified;
+    }
+
+    public boolean isIdentified() {
+        return isIdentified;
     }
 
     public long getArrivalNanos() {

@@ -12,11 +12,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
 /**
- * Gives each row a few equal writes of its list, with one timestamp, from one client. Equal appends must each add their
- * elements. Equal replacements, which share their requests with different other statements, must add them once.
+ * Gives each row a few equal writes of its list, with one timestamp, from one identified client or from Python clients. Acknowledged
+ * appends must each add their elements. Equal replacements, which share their requests with different other statements, must add them once.
  */
 public final class EqualListWriteWorkload {
     private static final String TABLE = SimulatedCluster.KEYSPACE + ".equal_lists";
+    private static final String PYTHON_DRIVER_NAME = "DataStax Python Driver";
     private static final List<Integer> ELEMENTS = List.of(7, 3);
     private static final int MAX_WRITE_COUNT = 3;
     private static final long MAX_SEND_DELAY_NANOS = 2_000_000;
@@ -115,20 +116,22 @@ public final class EqualListWriteWorkload {
     }
 
     private void sendWrite(Row row, String text, long timestamp) {
-        var _ = execute(text, timestamp).thenAccept(response -> {
-            pendingCount--;
-            if (response.isSuccess()) {
-                row.acknowledgedCount++;
-            } else if (response.error() == ErrorCode.WRITE_TIMEOUT || response.error() == ErrorCode.WRITE_FAILURE) {
-                row.unknownCount++;
-            }
-        });
+        var _ = execute(text, timestamp, row.key % 2 == 0 ? "" : PYTHON_DRIVER_NAME)
+                .thenAccept(response -> {
+                    pendingCount--;
+                    if (response.isSuccess()) {
+                        row.acknowledgedCount++;
+                    } else if (response.error() == ErrorCode.WRITE_TIMEOUT
+                            || response.error() == ErrorCode.WRITE_FAILURE) {
+                        row.unknownCount++;
+                    }
+                });
     }
 
     private List<Integer> executeUntilSuccessful(String text) {
         var values = new ArrayList<Integer>();
         cluster.waitUntilNone(() -> {
-            CqlResponse response = cluster.getSimulation().await(execute(text, cluster.getTrueWallMicros()));
+            CqlResponse response = cluster.getSimulation().await(execute(text, cluster.getTrueWallMicros(), ""));
             values.addAll(response.values());
             return response.isSuccess()
                     ? Optional.empty()
@@ -137,10 +140,10 @@ public final class EqualListWriteWorkload {
         return values;
     }
 
-    private CompletableFuture<CqlResponse> execute(String text, long timestamp) {
+    private CompletableFuture<CqlResponse> execute(String text, long timestamp, String driverName) {
         return cluster.drawNode(SimulatedNode::isServing)
                 .map(node -> frontEnds
-                        .connect(node, random.nextInt(node.getShardCount()), FrontEnds.ADMINISTRATOR)
+                        .connect(node, random.nextInt(node.getShardCount()), FrontEnds.ADMINISTRATOR, driverName)
                         .execute(ConsistencyLevel.QUORUM, text, timestamp))
                 .orElseGet(() -> CompletableFuture.completedFuture(
                         new CqlResponse(ErrorCode.UNAVAILABLE, "no node is serving", List.of(), List.of())));

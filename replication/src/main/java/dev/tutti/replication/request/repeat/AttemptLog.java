@@ -64,13 +64,17 @@ final class AttemptLog {
                 : new Status(attempt.isRefused(), attempt.isInterrupted(), getAgeNanos(attempt));
     }
 
-    /** Completes with false unless other was refused, or neither attempt has given its client a reason to repeat it. */
+    /**
+     * Completes with false unless other was refused, or the client is anonymous and neither attempt has given it a reason to
+     * repeat it. One driver instance does not generate a timestamp twice by default, but it can repeat a statement at any time.
+     */
     CompletableFuture<Boolean> isIndependent(ClientAttempt attempt, AttemptId other) {
         return shard.rpc()
                 .call(other.coordinator(), GET_STATUS, new StatusRequest(other.sequence()), timeoutNanos)
                 .handle((status, failure) -> failure == null
                         && (status.isRefused()
-                                || (!status.isInterrupted()
+                                || (!attempt.isIdentified()
+                                        && !status.isInterrupted()
                                         && !attempt.isInterrupted()
                                         && Math.abs(status.ageNanos() - getAgeNanos(attempt))
                                                 <= MAX_ARRIVAL_INTERVAL_NANOS)));

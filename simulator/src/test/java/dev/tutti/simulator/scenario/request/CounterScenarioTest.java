@@ -189,8 +189,9 @@ class CounterScenarioTest extends CounterScenario {
         assertThat(memory.getReservedBytes(MemoryPool.RESULT)).isZero();
     }
 
-    @Test
-    void appendsOnceWhenDriverRepeatsRequestOnAnotherNode() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void appendsOnceWhenDriverRepeatsRequestOnAnotherNode(boolean breaksConnection) {
         execute(first, ALL, "CREATE TABLE music.queues (k int PRIMARY KEY, tracks list<int>)");
         long timestamp = scenario.getTimestamp();
 
@@ -198,7 +199,9 @@ class CounterScenarioTest extends CounterScenario {
             CqlClient client = frontEnds.connect(node, 0, FrontEnds.ADMINISTRATOR);
             scenario.simulation.await(
                     client.execute(QUORUM, "UPDATE music.queues SET tracks = tracks + [1, 1] WHERE k = 1", timestamp));
-            client.breakConnection(0);
+            if (breaksConnection) {
+                client.breakConnection(0);
+            }
         }
 
         assertThat(execute(first, ALL, "SELECT tracks FROM music.queues WHERE k = 1"))

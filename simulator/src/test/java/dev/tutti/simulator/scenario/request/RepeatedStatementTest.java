@@ -12,6 +12,7 @@ import dev.tutti.simulator.statement.CqlResponse;
 import dev.tutti.simulator.statement.FrontEnds;
 import dev.tutti.testkit.junit.ExpectedFailure;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -19,8 +20,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A driver's repetition is not applied, but an equal statement of another thread or process is. */
+/** A driver's repetition is not applied, but an equal statement of another Python client is. */
 class RepeatedStatementTest extends CounterScenario {
     private static final String PYTHON = "DataStax Python Driver";
     private static final String INCREMENT = formatIncrement(1);
@@ -119,6 +121,34 @@ class RepeatedStatementTest extends CounterScenario {
         var _ = call(connect(second, PYTHON), INCREMENT);
 
         assertThat(readConverged()).as("total after one increment").containsExactly(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 20, 300})
+    void appliesNoSpeculativeAppendOfIdentifiedClient(int delayMillis) {
+        var responses = new ArrayList<CompletableFuture<CqlResponse>>();
+        for (SimulatedNode node : scenario.cluster.getNodes()) {
+            responses.add(connect(node, "Apache Cassandra Java Driver")
+                    .execute(QUORUM, "UPDATE music.queues SET l = l + [3] WHERE k = 1", timestamp));
+            scenario.simulation.runFor(Duration.ofMillis(delayMillis));
+        }
+
+        long successCount = responses.stream()
+                .filter(response -> scenario.simulation.await(response).isSuccess())
+                .count();
+        assertThat(successCount).isBetween(delayMillis < 20 ? 0L : 1L, 1L);
+        assertThat(execute(first, ALL, "SELECT l FROM music.queues")).hasSize(2 + (int) successCount);
+    }
+
+    @Test
+    @ExpectedFailure("response to the second client")
+    void appliesEqualIncrementOfClientWhoseClockLags() {
+        assertThat(call(connect(first, PYTHON), INCREMENT).message()).isEmpty();
+        scenario.simulation.runFor(Duration.ofMillis(1_500));
+
+        CqlResponse response = call(connect(second, PYTHON), INCREMENT);
+
+        assertThat(response.message()).as("response to the second client").isEmpty();
     }
 
     @Test
