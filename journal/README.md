@@ -427,7 +427,7 @@
 - [An outage left logged batches partial for good](bugs/replication/outage-leaves-batch-partial.md)
 - [Statements kept going to the one replica that reached no quorum](bugs/replication/proposer-without-quorum.md)
 - [The purge fence fell behind earlier writes after a stop of all nodes](bugs/replication/purge-fence-recedes-after-stop.md)
-- [Two faults of the survey of logged batches](bugs/replication/purge-survey-regressions.md)
+- [Three faults of the survey of logged batches](bugs/replication/purge-survey-regressions.md)
 - [With fewer nodes than the factor, quorums shrank while ranges moved](bugs/replication/quorum-shrinks-during-move.md)
 - [A failed read repair blamed a restart](bugs/replication/read-repair-failure-unnamed.md)
 - [A QUORUM read failed if its two replicas differed and had no link](bugs/replication/read-repair-needs-replica-link.md)

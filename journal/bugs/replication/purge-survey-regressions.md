@@ -1,6 +1,6 @@
-# Two faults of the survey of logged batches
+# Three faults of the survey of logged batches
 
-Both came with [the survey](../../design/batch-purge-survey.md).
+All came with [the survey](../../design/batch-purge-survey.md).
 
 ## A restart forgot a promise
 
@@ -25,3 +25,17 @@ Both came with [the survey](../../design/batch-purge-survey.md).
 **Fix.** A shard drops its oldest release only once the next is usable. Until then it ignores new ones. **Cost:** none.
 
 **Test.** `PurgeRulesTest.keepsAReleaseThatItNeedsHoweverManyFollow`.
+
+## An open batch kept a full disk full
+
+**Found by** a model-run test on real nodes. Two minutes after all rows had expired, the node still refused writes. Filling three nodes with logged batches did the same, without a fault.
+
+**Cause.** A full disk refused the replay, the open batch stopped the survey, and without a release nothing was purged.
+
+**Fix.** A replay is admitted from the disk's reserve. A full disk refuses new batches before they are logged, so only the open ones use it.
+
+**Not tried.** Holding back only the tables that an open entry writes would also make a stuck batch cheaper elsewhere.
+
+**Cost.** A large backlog takes reserve that deletes would have had.
+
+**Test.** `LoggedBatchTest.finishesABatchOnFullDisks`.

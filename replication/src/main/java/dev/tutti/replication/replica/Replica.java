@@ -88,7 +88,7 @@ public final class Replica {
         if (status != ReplicaStatus.OK) {
             responder.respond(status, status == ReplicaStatus.TIMESTAMP_CLOSED ? convergence.getClosedTimestamp() : 0);
         } else if (eligibility.canAdmit(table.keyspaceId(), range)) {
-            admit(new AdmittedWrite(fence, table.keyspaceId(), range, mutation, times, responder));
+            admit(new AdmittedWrite(fence, table.keyspaceId(), range, mutation, times, responder), isReplay);
         } else if (!mayWait
                 || !deferredRequests.tryDefer(
                         (long) mutation.key().bytes().length + mutation.rows().length,
@@ -150,8 +150,9 @@ public final class Replica {
         return resumption.thenCompose(_ -> checkAcknowledgement(keyspaceId, range));
     }
 
-    private void admit(AdmittedWrite write) {
-        WriteAdmission admission = write.responder.mayUseDiskReserve()
+    /** A replay may use the disk's reserve, because the purges that free space wait for it. */
+    private void admit(AdmittedWrite write, boolean isReplay) {
+        WriteAdmission admission = isReplay || write.responder.mayUseDiskReserve()
                 ? shard.storage().writeUrgently(write.mutation, write)
                 : shard.storage().write(write.mutation, write);
         switch (admission) {

@@ -143,7 +143,7 @@ final class RowImporter implements WriteCallback {
 
     private void checkDiskSpace() {
         if (context.storageHealth().isDiskFull() && (commitsAtOnce || !mayUseDiskReserve(receivedBytes))) {
-            throw new DiskFullException();
+            throw new ReceiverFullException();
         }
     }
 

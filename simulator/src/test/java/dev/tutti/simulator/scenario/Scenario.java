@@ -245,7 +245,9 @@ public final class Scenario {
                                         .gracePolicy()
                                         .graceMicros()
                                 > GRACE.toNanos() / 1_000
-                        || cluster.getNodes().stream().anyMatch(node -> mayPurge(node, startMicros))
+                        || (cluster.listNodes(SimulatedNode::isServing).stream()
+                                        .allMatch(node -> hasRelease(node, startMicros))
+                                && cluster.getNodes().stream().anyMatch(node -> mayPurge(node, startMicros)))
                 ? Optional.empty()
                 : Optional.of("purging waits for the survey of logged batches"));
         converge();
@@ -257,6 +259,12 @@ public final class Scenario {
         long startMicros = getTimestamp();
         cluster.waitUntilSettled(startMicros + GRACE.toNanos() / 1_000);
         return startMicros;
+    }
+
+    /** A node with the release may still keep a tombstone, as for a running transfer. */
+    private boolean hasRelease(SimulatedNode node, long timestamp) {
+        int tableId = cluster.getTable(SimulatedCluster.TABLES.getFirst()).id();
+        return node.getDataNode().getShard(0).convergence().getPurgeRules().getReplayFloor(tableId) >= timestamp;
     }
 
     private boolean mayPurge(SimulatedNode node, long timestamp) {

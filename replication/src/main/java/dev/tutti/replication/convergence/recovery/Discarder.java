@@ -15,7 +15,7 @@ import dev.tutti.replication.convergence.state.ReplicaState.Phase;
 import dev.tutti.replication.convergence.state.ReplicaTable;
 import dev.tutti.replication.convergence.state.SourceFlags;
 import dev.tutti.replication.convergence.state.StateStore;
-import dev.tutti.replication.transfer.DiskFullException;
+import dev.tutti.replication.transfer.ReceiverFullException;
 import dev.tutti.storage.DamageReport;
 import dev.tutti.storage.StorageException;
 import dev.tutti.storage.StorageStatistics;
@@ -239,7 +239,7 @@ public final class Discarder {
         if (failure == null) {
             links.forEach(link -> finishDiscard(link.replica));
             logDiscardEnds();
-        } else if (Futures.unwrap(failure) instanceof DiskFullException
+        } else if (Futures.unwrap(failure) instanceof ReceiverFullException
                 || (Futures.unwrap(failure) instanceof IOException cause && !(cause instanceof StorageException))) {
             linksWithoutStagingSpace.addAll(links);
         }

@@ -58,6 +58,10 @@ abstract sealed class BatchExecution permits CoordinatedBatch, BatchReplay {
                 index -> entry.mutations().get(index).computeTimes().minTimestamp());
     }
 
+    BatchWriteMode getDryRunMode() {
+        return BatchWriteMode.DRY_RUN;
+    }
+
     /** Fails the attempt if some mutation would be refused unsent, because too few replicas are alive, ready or have space. */
     final void checkAvailability(Runnable successHandler) {
         if (!coordinator.getTimeService().getClusterClock().isSet()) {
@@ -83,7 +87,7 @@ abstract sealed class BatchExecution permits CoordinatedBatch, BatchReplay {
                         time,
                         ClockDependency.NONE,
                         consistency,
-                        BatchWriteMode.DRY_RUN,
+                        getDryRunMode(),
                         createCallback(answer::onSuccess, failure -> {
                             refusal = failure;
                             answer.onFailure(failure);

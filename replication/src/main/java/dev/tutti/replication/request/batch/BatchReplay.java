@@ -75,6 +75,11 @@ final class BatchReplay extends BatchExecution {
         });
     }
 
+    @Override
+    BatchWriteMode getDryRunMode() {
+        return BatchWriteMode.REPLAY_DRY_RUN;
+    }
+
     private boolean isOld() {
         return coordinator.admission.findOldMutation(entry.mutations(), minTimestamps) != null;
     }

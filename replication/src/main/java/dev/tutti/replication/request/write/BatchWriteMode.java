@@ -4,7 +4,8 @@ package dev.tutti.replication.request.write;
  * How a write of a logged batch, or of a handover, differs from an ordinary one.
  *
  * @param maxHlcTime no attempt has a later HLC time
- * @param isReplay whether its timestamps may be older than the grace period, down to the replicas' replay floors
+ * @param isReplay whether its timestamps may be older than the grace period, down to the replicas' replay floors,
+ *     and a full disk admits it
  * @param isDryRun whether it succeeds instead of being sent, and leaves its rows unchanged
  * @param completeHlcTime no deletion up to this HLC time covers one of its atoms. Only a later deletion could be undone by
  *     it, so this time stands for any older timestamp in the checks of the grace period. Or {@link #NO_HLC_TIME}
@@ -13,6 +14,8 @@ public record BatchWriteMode(long maxHlcTime, boolean isReplay, boolean isDryRun
     public static final long NO_HLC_TIME = Long.MIN_VALUE;
     public static final BatchWriteMode ORDINARY = createTimed(Long.MAX_VALUE);
     public static final BatchWriteMode DRY_RUN = new BatchWriteMode(Long.MAX_VALUE, false, true, NO_HLC_TIME);
+
+    public static final BatchWriteMode REPLAY_DRY_RUN = new BatchWriteMode(Long.MAX_VALUE, true, true, NO_HLC_TIME);
 
     public static BatchWriteMode createTimed(long maxHlcTime) {
         return new BatchWriteMode(maxHlcTime, false, false, NO_HLC_TIME);

@@ -55,7 +55,7 @@ sealed class WriteRequest extends CoordinatedRequest<WriteAcknowledgement>
             return awaitReadiness(route, aliveMask, unreadyMask, nowNanos);
         }
         int fullMask = context.peerHealth.findFullDiskMask(route, nowNanos);
-        if (fullMask != 0 && !policy.isQuorum(aliveMask & ~fullMask) && !mutation.isDeletion()) {
+        if (fullMask != 0 && !policy.isQuorum(aliveMask & ~fullMask) && !mutation.isDeletion() && !isReplay()) {
             // Drivers show the message of this error, but not that of a WriteFailure.
             var refusal = new RequestFailure.Overloaded("The disk of replica "
                     + route.getFirstPeer(fullMask).endpoint.address()

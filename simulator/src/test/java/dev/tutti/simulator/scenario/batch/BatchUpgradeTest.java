@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.ClusterSettings;
 import dev.tutti.cluster.metadata.GracePolicy;
+import dev.tutti.core.runtime.MessageType;
 import dev.tutti.simulator.Layouts;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.scenario.Scenario;
@@ -36,6 +37,40 @@ class BatchUpgradeTest {
     void finishesABatchThatBeganJustWithinHalfTheGracePeriodBeforeTheUpgrade() {
         batches.simulation.runFor(Duration.ofSeconds(GRACE_SECONDS));
         batches.interruptBatch(QUORUM, batches.backdateBatch(BATCH, GRACE_SECONDS / 2.0 - 0.2), FIRST_TABLE);
+
+        batches.requireFinishedBatch();
+    }
+
+    /** The coordinator's mark is in transit while the entry becomes too old for a replay to start it. */
+    @ParameterizedTest
+    @ValueSource(ints = {1_000, 1_800})
+    void finishesABatchWhoseMarkIsDelayedPastHalfTheGracePeriod(int markDelayMillis) {
+        batches.simulation.runFor(Duration.ofSeconds(GRACE_SECONDS));
+        String address = batches.coordinator.getAddress();
+        var isLost = batches.isWriteTo(SECOND_TABLE).or(BatchScenario::isRepair);
+        long startMicros = batches.scenario.getTimestamp();
+        batches.drop(message -> {
+            long elapsedMillis = (batches.scenario.getTimestamp() - startMicros) / 1_000;
+            boolean isEntryResponse = message.type() == MessageType.WRITE_RESPONSE && elapsedMillis < 1_000;
+            boolean isMark = BatchScenario.isLogWrite(message)
+                    && message.sender().address().equals(address)
+                    && elapsedMillis > 1_000
+                    && elapsedMillis < 2_000;
+            if (isEntryResponse || isMark) {
+                batches.simulation.schedule(
+                        Duration.ofMillis(isMark ? markDelayMillis : 1_800).toNanos(),
+                        () -> batches.simulation.getNetwork().deliver(message));
+                return true;
+            }
+            // The coordinator's own replica has the mark at once, so it must take no part in a replay's read.
+            return isLost.test(message)
+                    || (message.type() == MessageType.READ_REQUEST
+                            && message.target().address().equals(address));
+        });
+        var _ = batches.start(QUORUM, batches.backdateBatch(BATCH, GRACE_SECONDS / 2.0 - 1.9));
+        batches.simulation.runFor(Duration.ofMillis(3_700));
+        batches.coordinator.getMachine().killProcess();
+        batches.drop(_ -> false);
 
         batches.requireFinishedBatch();
     }

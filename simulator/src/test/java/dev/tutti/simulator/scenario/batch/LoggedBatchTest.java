@@ -337,6 +337,26 @@ class LoggedBatchTest {
                 .contains("limit for a logged batch");
     }
 
+    /** The purges that would free space wait for the batch. */
+    @Test
+    void finishesABatchOnFullDisks() {
+        var batches = new BatchScenario();
+        batches.interruptBatch(QUORUM, BATCH, SECOND_TABLE);
+        batches.drop(batches.isWriteTo(SECOND_TABLE).or(BatchScenario::isRepair));
+        for (SimulatedNode node : batches.cluster.listNodes(SimulatedNode::isRunning)) {
+            var disk = node.getMachine().getDisk();
+            for (long freeBytes = 1 << 20;
+                    !node.getDataNode().getShard(0).storageHealth().isDiskFull();
+                    freeBytes = freeBytes * 9 / 10) {
+                disk.setCapacityBytes(disk.getUsedBytes() + freeBytes);
+                batches.simulation.runFor(Duration.ofSeconds(1));
+            }
+        }
+        batches.drop(_ -> false);
+
+        batches.requireFinishedBatch();
+    }
+
     /** No replay can read the entry, before it is older than the new period. */
     @ParameterizedTest
     @ValueSource(ints = {0, 90})
