@@ -19,8 +19,30 @@ These were compared by reasoning. Only the chosen one was built.
 | Keep the request's timestamp, and open the cells after a recent delete at their request's timestamp | An increment that overtakes a delete by a millisecond gets the delete refused, without any fault. One statement's cells can also lie on both sides of a concurrent delete |
 | **Keep the request's timestamp, and open cells as low as possible** | Chosen. A delete then covers every cell unless a later delete has preceded it |
 
+## Deletes below other deletes
+
+A model-run test found that [a delete could remove half of a statement](../bugs/counters/delete-splits-statement.md). These options were compared by reasoning, and only the first was built.
+
+| Option | Verdict |
+|---|---|
+| **Refuse a delete that is not above a stored tombstone inside its scope** | Chosen. It needs no further read, but misses a tombstone that is written after the delete's reads |
+| Give all cells of a statement one timestamp if one of them is above a recent tombstone | Complete. But a static counter would gain a cell of 35 bytes for each row that is deleted and incremented, until a fold 15 minutes later: 31 MB at 1,000 rows per second |
+| Read again after the write, and raise the tombstone | A late attempt would then remove later increments |
+| Send all statements of a partition through one writer | It helps only without faults, since replicas can disagree about the writer |
+
+## Slow clients
+
+With a raised `cql.max_timestamp_lag`, [a client could never delete](../bugs/counters/slow-client-cannot-delete.md). The setting belongs to the coordinator and has no upper limit, so the backdating cannot follow it.
+It is now a quarter of the write window, which keeps a client exact up to a lag of 3 minutes. An older delete is raised, but only if no stored tombstone could be its first attempt.
+Using the node's time for every delete that is older than 20 s would have let a paused node's attempt remove later increments again.
+
 ## What remains
 
+- Two deletes that overlap in time can split a concurrent statement, if the narrower one has the later timestamp and is written after the other's reads.
+- With a raised `cql.max_timestamp_lag` or in `import_mode`, an attempt whose timestamp is over an hour old is a new delete.
+  Two concurrent attempts that are over 3 minutes old can also be raised to different timestamps.
+- A client that lags by over 3 minutes is refused after a delete and an increment, until its clock has passed that delete. A fold counts as a delete, since it may have superseded one.
+  So a client that lags by 15 to 60 minutes cannot delete a counter while that is busy. A first version ignored old tombstones of columns, and a test showed that a late attempt then removed later increments.
 - A delete that is older than a stored one, with an increment after that, cannot be told from a late attempt. It is refused, although its client may only have a slow clock.
   The error is `Overloaded`, because every driver shows its message and applications repeat it.
 - A speculative attempt with a later timestamp of its own is a new delete to the server. It is refused if an equal delete is less than 1 s older and a selected cell has a later

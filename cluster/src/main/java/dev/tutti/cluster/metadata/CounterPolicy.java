@@ -15,10 +15,7 @@ public record CounterPolicy(long writeWindowMicros) {
     /** A fold is one window old when the watermark is current, and must not be refused as backdated while it lags. */
     private static final int WINDOWS_PER_GRACE_PERIOD = 4;
 
-    /** The default of cql.max_timestamp_lag, with room for the clock offset and a request's timeout. */
-    private static final long MAX_BACKDATING_MICROS = TimeUnit.SECONDS.toMicros(20);
-
-    /** A day by default, in which a busy counter gains about 7 KB per writer. */
+    /** A day by default, in which a busy counter gains about 14 KB per writer. */
     private static final int WINDOWS_PER_HANDOVER_PERIOD = 96;
 
     /** The square of cluster.min_grace is 15 minutes by default, and a few seconds in a cluster that tests purging. */
@@ -35,7 +32,7 @@ public record CounterPolicy(long writeWindowMicros) {
 
     /** Returns how far in the past a writer opens a cell, so that a delete from a slow client covers it. */
     public long getBackdatingMicros() {
-        return Math.min(MAX_BACKDATING_MICROS, writeWindowMicros / 4);
+        return writeWindowMicros / 4;
     }
 
     /** Returns the latest HLC time of a handover in period. Folding resumes once the watermark has reached it. */

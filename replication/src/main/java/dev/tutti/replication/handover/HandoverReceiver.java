@@ -3,6 +3,7 @@ package dev.tutti.replication.handover;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.CounterPolicy;
 import dev.tutti.cluster.metadata.HandoverPeriod;
+import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.MemberHistory;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.time.ClusterClock;
@@ -97,7 +98,7 @@ public final class HandoverReceiver {
         }
         long maxHlcTime =
                 table.hasCounters() ? findCounterDeadline(policy, period, partition, minTimestamp) : Long.MAX_VALUE;
-        if (getHlcTimeBound() > maxHlcTime) {
+        if (getHlcTimeBound() > maxHlcTime || hasUnorderedCounterDelete(metadata, table, period, partition)) {
             return CompletableFuture.completedFuture(Outcome.BACKDATED);
         }
         var mode = BatchWriteMode.createHandover(completeHlcTime);
@@ -113,6 +114,22 @@ public final class HandoverReceiver {
         return period != null && CounterCells.findLatestFold(partition.rows()) <= period.startMicros()
                 ? policy.getHandoverEndMicros(period)
                 : minTimestamp + policy.writeWindowMicros();
+    }
+
+    /**
+     * Returns whether partition has a delete that the former replicas may have acknowledged without any member. The members'
+     * writers have not seen it, so it could cover the cells of increments that followed it.
+     */
+    private static boolean hasUnorderedCounterDelete(
+            ClusterMetadata metadata, TableMetadata table, @Nullable HandoverPeriod period, Mutation partition) {
+        KeyspaceMetadata keyspace = metadata.getKeyspace(table.keyspaceId());
+        if (period == null || keyspace == null || !table.hasCounters()) {
+            return false;
+        }
+        MemberHistory history = MemberHistory.of(metadata);
+        boolean mayHaveHadQuorum = history.wasLastReplica(period.diskId(), keyspace)
+                || !history.dataLosses().isEmpty();
+        return mayHaveHadQuorum && CounterCells.findLatestTombstone(partition.rows()) >= period.startMicros();
     }
 
     private static @Nullable HandoverPeriod findPeriod(ClusterMetadata metadata, long diskId, Mutation partition) {

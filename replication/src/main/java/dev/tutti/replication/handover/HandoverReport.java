@@ -73,7 +73,8 @@ record HandoverReport(
         if (countPartitions(Outcome.BACKDATED) > 0) {
             retained.add(describePartitions(Outcome.BACKDATED)
                     + " in whole or in part, which have a write from before the table's grace"
-                    + " period that could undo a purged delete, or increments that are too old to be counted");
+                    + " period that could undo a purged delete, increments that are too old to be counted,"
+                    + " or a delete of counters from after the removal or replacement");
         }
         if (countPartitions(Outcome.TOO_LARGE) > 0) {
             retained.add(describePartitions(Outcome.TOO_LARGE)

@@ -33,6 +33,7 @@ final class Supervisor {
 
     private final SimulatedCluster cluster;
     private final FaultTimer timer;
+    private final WithholdingRules withholdingRules;
     private final Set<SimulatedNode> restartingNodes = new HashSet<>();
     private final Set<SimulatedNode> heldNodes = new HashSet<>();
     private final Set<SimulatedNode> nodesWithDiskErrors = new HashSet<>();
@@ -44,6 +45,7 @@ final class Supervisor {
     Supervisor(SimulatedCluster cluster, FaultTimer timer) {
         this.cluster = cluster;
         this.timer = timer;
+        withholdingRules = new WithholdingRules(cluster);
         cluster.setFailureHandler(this::handleFailure);
         restartStoppedNodes();
     }
@@ -114,6 +116,7 @@ final class Supervisor {
     }
 
     private void restartStoppedNodes() {
+        withholdingRules.recordGracePeriods();
         // Only a restart with current seeds can tell such a node where the cluster is.
         cluster.listNodes(node -> node.isRunning() && node.hasLostAllContacts())
                 .forEach(node -> node.getMachine().killProcess());
@@ -136,7 +139,7 @@ final class Supervisor {
         if (failure instanceof HandoverException handover
                 && handover.getResult() != HandoverException.Result.INTERRUPTED) {
             Optional.ofNullable(handoverListeners.remove(node))
-                    .ifPresent(listener -> listener.accept(WithholdingRules.createRule(cluster, handover)));
+                    .ifPresent(listener -> listener.accept(withholdingRules.createRule(handover)));
         }
         boolean isDiskError = hasCause(failure, IOException.class);
         if (!node.isRetired() && reshardedNodes.contains(node) && isStoppedByOtherShardCount(node, failure)) {

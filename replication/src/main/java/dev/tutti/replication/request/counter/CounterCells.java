@@ -5,6 +5,7 @@ import dev.tutti.core.data.AtomCursor;
 import dev.tutti.core.data.Atoms;
 import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.RowListWriter;
+import java.util.function.Predicate;
 
 /**
  * The stored form of a counter: one cell per writer and period, whose sums add up to its value.
@@ -36,11 +37,20 @@ public final class CounterCells {
 
     /** Returns the highest timestamp of a fold in rows, or {@link Long#MIN_VALUE}. */
     public static long findLatestFold(byte[] rows) {
+        return findMaxTimestamp(rows, atom -> atom.hasPath() && getWriterId(atom) == FOLD_WRITER_ID);
+    }
+
+    /** Returns the highest timestamp of a tombstone in rows, or {@link Long#MIN_VALUE}. */
+    public static long findLatestTombstone(byte[] rows) {
+        return findMaxTimestamp(rows, AtomCursor::isTombstone);
+    }
+
+    private static long findMaxTimestamp(byte[] rows, Predicate<AtomCursor> isSelected) {
         long timestamp = Long.MIN_VALUE;
         var atom = new AtomCursor();
         for (RowCursor row = new RowCursor().reset(rows); row.next(); ) {
             for (atom.reset(row); atom.next(); ) {
-                if (atom.hasPath() && getWriterId(atom) == FOLD_WRITER_ID) {
+                if (isSelected.test(atom)) {
                     timestamp = Math.max(timestamp, atom.timestamp());
                 }
             }

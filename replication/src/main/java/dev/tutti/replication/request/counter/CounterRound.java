@@ -349,11 +349,14 @@ final class CounterRound implements RequestCallback<WriteAcknowledgement>, Repli
         if (deletion != null) {
             deletion.addCells(storedRows);
             deletion.addTombstones(storedRows);
-            deletionTimestamp = deletion.chooseTimestamp(time.wallMicros());
+            long minDeletionTimestamp = Math.max(minHlcDeadline - windowMicros, minTimestamp);
+            deletionTimestamp = deletion.chooseTimestamp(time.wallMicros(), minDeletionTimestamp, writer.policy);
             RequestFailure refusal =
-                    deletion.checkTimestamp(deletionTimestamp, Math.max(minHlcDeadline - windowMicros, minTimestamp));
+                    deletion.checkTimestamp(deletionTimestamp, minDeletionTimestamp, time.wallMicros());
             if (refusal != null) {
                 onFailure(refusal);
+                // No local write will end the round, even if the outcome is unknown.
+                end();
                 return;
             }
         }

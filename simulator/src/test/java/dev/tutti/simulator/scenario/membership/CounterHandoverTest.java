@@ -85,6 +85,21 @@ class CounterHandoverTest extends HandoverScenario {
         assertThat(readCounter()).containsExactly(1_000 + sum);
     }
 
+    @Test
+    void reportsDeleteThatOnlyReplicaAcknowledgedAfterItsReplacement() {
+        createCounter(Layouts.createFixedLayout(4, 1, LONG_GRACE_SECONDS).withAcceptedDataLoss());
+        cutOffNode();
+        SimulatedNode replacement = startReplacement();
+        acceptDataLoss(replacement);
+        execute(node, QUORUM, "DELETE FROM music.plays WHERE k = 1");
+        increment(replacement, QUORUM, 1_000);
+
+        HandoverException exit = healAndAwaitExit();
+
+        assertThat(readCounter()).containsExactly(1_000);
+        assertThat(exit).hasMessageContaining("could NOT hand over 1 partitions of music.plays");
+    }
+
     private void createCounter(ClusterLayout layout) {
         formCluster(layout);
         frontEnds = new FrontEnds(scenario.cluster);

@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.replication.request.counter.CounterStatistics;
 import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.simulator.statement.CqlResponse;
 import dev.tutti.testkit.junit.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -88,6 +90,49 @@ class CounterAtomicityTest extends CounterScenario {
         bypassedNodes = List.of();
         scenario.converge();
         assertThat(readReplica(third, "n, m")).as("the statement").isIn(List.of(), List.of(100, 100));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "DELETE n FROM music.plays" + ROW,
+                "DELETE FROM music.plays" + ROW,
+                "DELETE FROM music.plays WHERE k = 1 AND c > 0"
+            })
+    void keepsStatementWholeBesideDeleteOfPartitionBelowEarlierDelete(String earlierDelete) {
+        deleteWithFastClock(earlierDelete);
+
+        incrementBesideDeleteOfPartition(() -> {});
+
+        assertThat(readReplica(first, "n, total")).isIn(List.of(), List.of(1, 1));
+    }
+
+    @Test
+    @ExpectedFailure("the statement")
+    void keepsStatementWholeBesideTwoOverlappingDeletes() {
+        incrementBesideDeleteOfPartition(() -> deleteWithFastClock("DELETE FROM music.plays" + ROW));
+
+        assertThat(readReplica(first, "n, total")).as("the statement").isIn(List.of(), List.of(1, 1));
+    }
+
+    private void deleteWithFastClock(String delete) {
+        CqlResponse response =
+                scenario.simulation.await(send(first, QUORUM, delete, scenario.getTimestamp() + 500_000));
+        assertThat(response.message()).isEmpty();
+    }
+
+    /** Runs beforeIncrement and an increment of two rows after the reads of the delete, and before its write arrives. */
+    private void incrementBesideDeleteOfPartition(Runnable beforeIncrement) {
+        int readCount = answeredReadCount;
+        CompletableFuture<CqlResponse> delete =
+                send(third, QUORUM, "DELETE FROM music.plays WHERE k = 1", scenario.getTimestamp());
+        scenario.simulation.runUntil(() -> answeredReadCount >= readCount + 2);
+        third.getProcess().pause();
+        beforeIncrement.run();
+        execute(first, QUORUM, "UPDATE music.plays SET n += 1, total += 1" + ROW);
+        third.getProcess().resume();
+        scenario.simulation.await(delete);
+        scenario.converge();
     }
 
     @Test

@@ -25,6 +25,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** A delete of counters removes the increments before it and none after it, however late one of its attempts is. */
 class CounterDeleteTest extends CounterScenario {
     private static final String DELETE = "DELETE FROM music.plays" + ROW;
+    private static final long SLOW_CLIENT_LAG_MICROS = 900_000_000;
 
     static List<String> listDeletes() {
         return List.of(
@@ -43,7 +44,7 @@ class CounterDeleteTest extends CounterScenario {
         increment(first, QUORUM, 2);
         scenario.converge();
 
-        assertThat(awaitError(send(third, QUORUM, delete, timestamp))).isEmpty();
+        assertThat(awaitError(send(third, QUORUM, delete, timestamp))).contains("An equal delete");
         assertThat(awaitError(send(third, QUORUM, delete, timestamp - 1_000))).contains("was not applied");
 
         assertThat(readConverged()).containsExactly(2);
@@ -116,6 +117,82 @@ class CounterDeleteTest extends CounterScenario {
         assertThat(response.error()).isEqualTo(ErrorCode.OVERLOADED);
         assertThat(response.message()).contains("was not applied", "new timestamp");
         assertThat(readConverged()).containsExactly(1);
+    }
+
+    /** The second delete may be that of another client, whose clock is behind. */
+    @ParameterizedTest
+    @MethodSource("listDeletes")
+    void acknowledgesNoDeleteThatLeavesIncrementAfterEqualTimestamp(String delete) {
+        long timestamp = scenario.getTimestamp();
+        assertThat(awaitError(send(first, QUORUM, delete, timestamp))).isEmpty();
+        assertThat(awaitError(send(second, QUORUM, delete, timestamp))).isEmpty();
+        increment(first, QUORUM, 1);
+
+        CqlResponse response = scenario.simulation.await(send(second, QUORUM, delete, timestamp));
+
+        assertThat(response.error()).isIn(ErrorCode.WRITE_FAILURE, ErrorCode.WRITE_TIMEOUT);
+        assertThat(awaitError(send(second, QUORUM, delete, scenario.getTimestamp())))
+                .isEmpty();
+        assertThat(readConverged()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listDeletes")
+    void acceptsDeleteThatLaterDeleteOfPartitionCovers(String delete) {
+        long timestamp = scenario.getTimestamp();
+        assertThat(awaitError(send(first, QUORUM, "DELETE FROM music.plays WHERE k = 1", timestamp + 1_000)))
+                .isEmpty();
+
+        assertThat(awaitError(send(second, QUORUM, delete, timestamp))).isEmpty();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listDeletes")
+    void appliesDeleteOfAdmittedSlowClientOnce(String delete) {
+        admitSlowClients();
+        increment(first, QUORUM, 1);
+        long timestamp = scenario.getTimestamp() - SLOW_CLIENT_LAG_MICROS;
+
+        assertThat(awaitError(send(second, QUORUM, delete, timestamp))).isEmpty();
+        increment(first, QUORUM, 2);
+        passWriteWindow();
+
+        assertThat(awaitError(send(third, QUORUM, delete, timestamp))).contains("was not applied");
+        assertThat(readConverged()).containsExactly(2);
+    }
+
+    @Test
+    @ExpectedFailure("the later increment")
+    void keepsIncrementsWhenAdmittedAttemptIsOverOneHourOld() {
+        admitSlowClients();
+        long timestamp = scenario.getTimestamp() - 5 * SLOW_CLIENT_LAG_MICROS;
+        assertThat(awaitError(send(second, QUORUM, DELETE, timestamp))).isEmpty();
+        increment(first, QUORUM, 2);
+
+        var _ = awaitError(send(third, QUORUM, DELETE, timestamp));
+
+        assertThat(readConverged()).as("the later increment").containsExactly(2);
+    }
+
+    @Test
+    @ExpectedFailure("the delete")
+    void appliesDeleteOfSlowClientWhoseTimestampIsBelowFold() {
+        admitSlowClients();
+        increment(first, QUORUM, 1);
+        increment(second, QUORUM, 1);
+        passWriteWindow();
+        passWriteWindow();
+        increment(first, QUORUM, 1);
+
+        String error = awaitError(send(second, QUORUM, DELETE, scenario.getTimestamp() - SLOW_CLIENT_LAG_MICROS));
+
+        assertThat(error).as("the delete").isEmpty();
+    }
+
+    /** Import mode admits the same default timestamps as a raised cql.max_timestamp_lag. */
+    private void admitSlowClients() {
+        execute(first, ALL, "ALTER TABLE music.plays WITH import_mode = true");
+        scenario.converge();
     }
 
     @Test
