@@ -205,11 +205,15 @@
 
 ## bugs/counters
 
+- [A delete removed half of a concurrent statement](bugs/counters/delete-splits-statement.md)
 - [A delete of a counter needed no quorum while the factor rose from 1](bugs/counters/delete-without-quorum-while-factor-rises.md)
+- [A delete with the timestamp of an earlier one was acknowledged without effect](bugs/counters/equal-timestamp-delete-ignored.md)
+- [A handed-over delete removed increments that had followed it](bugs/counters/handed-over-delete-removes-increments.md)
 - [A handover reported success, but its increments were not counted](bugs/counters/handover-loses-increments.md)
 - [The reads of counter updates reserved no memory](bugs/counters/reads-without-reservation.md)
 - [A repeated delete of a counter removed later increments](bugs/counters/repeated-delete-removes-later-increments.md)
 - [A restore into a cluster that had been stopped hid increments and undid deletes](bugs/counters/restore-hides-increments.md)
+- [An admitted slow client could never delete a counter](bugs/counters/slow-client-cannot-delete.md)
 - [A read at ONE showed one of a statement's two increments](bugs/counters/statement-partly-visible.md)
 
 ## bugs/cql
@@ -366,6 +370,7 @@
 
 - [Joiners and lost nodes became metadata acceptors](bugs/membership/acceptors-that-cannot-vote.md)
 - [Logged batches were refused beside a dead joiner](bugs/membership/batch-skips-demotion.md)
+- [The simulator demanded a write that a handover had to withhold](bugs/membership/checker-assumed-raised-grace.md)
 - [`decommission` waited forever after an early cancellation](bugs/membership/decommission-cancelled-early.md)
 - [`decommission` succeeded while the node still held its ranges](bugs/membership/decommission-new-address.md)
 - [`decommission --host A B` removed A too](bugs/membership/decommission-removes-host.md)
