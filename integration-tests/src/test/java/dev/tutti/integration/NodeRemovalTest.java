@@ -125,11 +125,14 @@ class NodeRemovalTest {
             cluster.waitForExit(3);
 
             assertThat(cluster.readLog(3))
-                    .contains(
-                            "in " + (SMALL_PARTITION_COUNT + 1) + " partitions",
-                            "could NOT hand over 1 partitions of test.lists");
+                    .contains("in " + (SMALL_PARTITION_COUNT + 2) + " partitions")
+                    .doesNotContain("could NOT hand over");
             try (CqlSession session = cluster.connect(1)) {
-                assertThat(session.execute("SELECT key FROM test.lists").all()).hasSize(SMALL_PARTITION_COUNT + 1);
+                assertThat(session.execute("SELECT key FROM test.lists").all()).hasSize(SMALL_PARTITION_COUNT + 2);
+                assertThat(session.execute("SELECT items FROM test.lists WHERE key = " + OVERSIZE_KEY)
+                                .one()
+                                .getMap(0, Integer.class, ByteBuffer.class))
+                        .hasSize(33);
                 assertThat(session.execute("SELECT items FROM test.lists WHERE key = " + LARGE_ROW_KEY)
                                 .one()
                                 .getMap(0, Integer.class, ByteBuffer.class))
