@@ -261,6 +261,7 @@
 - [A read of hidden rows started a second rebuild](bugs/disk-faults/hidden-partition-rebuilds-again.md)
 - [A hung disk and a new epoch stopped conditional statements](bugs/disk-faults/hung-disk-blocks-conditions.md)
 - [One hung disk stopped the increments of some counters](bugs/disk-faults/hung-disk-blocks-counters.md)
+- [Statements that still fail beside a hung disk or a broken link](bugs/disk-faults/hung-disk-remainders.md)
 - [`trust-disk` left intact blocks hidden](bugs/disk-faults/intact-block-stays-hidden.md)
 - [Deletes within a large partition freed no space on a full disk](bugs/disk-faults/large-partition-full-disk.md)
 - [A lowered factor kept a file with a corrupt trailer](bugs/disk-faults/lowered-factor-keeps-corrupt-trailer.md)
@@ -425,6 +426,7 @@
 - [With a replica down, a compaction made reads behind expired rows take seconds](bugs/replication/expired-cells-differ.md)
 - [`status --require-converged` passed while copies lacked writes](bugs/replication/false-convergence-after-stop.md)
 - [Four ways in which a forwarded statement waited or timed out without a fault](bugs/replication/forwarded-statements-starve.md)
+- [A returned joiner and three provisional rebuilds wait for each other](bugs/replication/joiner-waits-for-provisional-rebuilds.md)
 - [Large rows delay repair (open)](bugs/replication/large-rows-delay-repair.md)
 - [One large value made a scan of a small table take minutes](bugs/replication/large-value-slows-scan.md)
 - [After lowering the factor to one, a drop did not wait for the three current replicas](bugs/replication/lowered-factor-skips-adoption.md)

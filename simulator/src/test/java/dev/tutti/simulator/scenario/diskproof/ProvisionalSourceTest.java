@@ -9,6 +9,7 @@ import dev.tutti.core.data.Tokens;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.scenario.Scenario;
+import dev.tutti.testkit.junit.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -26,24 +27,42 @@ class ProvisionalSourceTest {
 
     @Test
     void rebuildsEveryReplicaBesideDeadJoiner() {
-        startCluster(3);
-        List<SimulatedNode> members = List.copyOf(cluster.getNodes());
-        SimulatedNode joiner = cluster.addNode(members.getFirst().getRack());
-        joiner.start();
-        scenario.simulation.runUntil(() ->
-                cluster.getLatestMetadata().countRanges(ReplicaSet::hasLearners) > 0 && joiner.findMember() != null);
+        SimulatedNode joiner = startJoiner();
         int joinerId = joiner.getNodeId();
-        joiner.getMachine().losePower();
-
-        for (SimulatedNode member : members) {
-            replaceDisk(member);
-            waitUntilVoting(member);
-        }
+        replaceMembersWithout(joiner);
         scenario.simulation.await(
-                members.getFirst().call(node -> node.getCluster().propose(new RingChange.CancelMove(joinerId))));
+                scenario.getNode(0).call(node -> node.getCluster().propose(new RingChange.CancelMove(joinerId))));
         joiner.retire();
 
         requireAllRows();
+    }
+
+    @Test
+    @ExpectedFailure("no progress")
+    void finishesJoinOfNodeThatReturnsAfterEveryReplicaHasRebuilt() {
+        SimulatedNode joiner = startJoiner();
+        replaceMembersWithout(joiner);
+
+        joiner.start();
+
+        requireAllRows();
+    }
+
+    private SimulatedNode startJoiner() {
+        startCluster(3);
+        SimulatedNode joiner = cluster.addNode(scenario.getNode(0).getRack());
+        joiner.start();
+        scenario.simulation.runUntil(() ->
+                cluster.getLatestMetadata().countRanges(ReplicaSet::hasLearners) > 0 && joiner.findMember() != null);
+        return joiner;
+    }
+
+    private void replaceMembersWithout(SimulatedNode joiner) {
+        joiner.getMachine().losePower();
+        for (SimulatedNode member : cluster.listNodes(node -> !node.equals(joiner))) {
+            replaceDisk(member);
+            waitUntilVoting(member);
+        }
     }
 
     /** The restart ends the source's own proof, which then needs the second rebuild to start. */

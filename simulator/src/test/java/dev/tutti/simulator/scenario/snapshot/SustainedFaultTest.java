@@ -138,6 +138,49 @@ class SustainedFaultTest {
     }
 
     @Test
+    @ExpectedFailure("the statement's error")
+    void truncatesWhileDiskHangs() {
+        requireSuccessBesideHungDisk(0, "TRUNCATE music.songs");
+    }
+
+    @Test
+    @ExpectedFailure("the statement's error")
+    void changesSchemaThroughNodeWhoseDiskHangs() {
+        requireSuccessBesideHungDisk(2, "CREATE TABLE music.albums (k int PRIMARY KEY)");
+    }
+
+    private void requireSuccessBesideHungDisk(int coordinatorIndex, String statement) {
+        createCluster(3, 2);
+        stallDisk();
+        scenario.simulation.runFor(DETECTION_DELAY);
+
+        CqlResponse response = scenario.simulation.await(
+                clients.get(scenario.getNode(coordinatorIndex)).execute(QUORUM, statement));
+
+        assertThat(response.error()).as("the statement's error").isNull();
+    }
+
+    /** The last node shares its rack with the first, and reaches both live replicas of the first one's ranges. */
+    @Test
+    @ExpectedFailure("statements that failed")
+    void servesCoordinatorThatAloneConnectsTwoLiveReplicas() {
+        createCluster(4, 0);
+        faulty.getMachine().losePower();
+        scenario.simulation
+                .getNetwork()
+                .partition(
+                        List.of(scenario.getNode(1).getAddress()),
+                        List.of(scenario.getNode(2).getAddress()));
+        scenario.simulation.runFor(FIRST_EPOCH_DELAY);
+
+        for (int key = 0; key < 4 * KEYS_PER_COORDINATOR; key++) {
+            scenario.simulation.await(runStatements(scenario.getNode(3), key));
+        }
+
+        assertThat(failures).as("statements that failed").isEmpty();
+    }
+
+    @Test
     void failsSnapshotStepsOfNodeWhoseDiskHangs() {
         createCluster(3, 0);
         Capture capture = scenario.simulation.await(driver.startCapture());
