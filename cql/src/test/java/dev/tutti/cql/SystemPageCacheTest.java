@@ -2,6 +2,9 @@ package dev.tutti.cql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.cql.schema.PageCache;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -23,6 +26,20 @@ class SystemPageCacheTest {
                 }
             }
         }
+    }
+
+    @Test
+    void retainsNoLargePagingState() {
+        var cache = new PageCache();
+        cache.addContentBytes(1 << 20);
+        var page = new PageCache.Page(1, new ByteWriter().writeInt(1), null);
+        var smallKey = new PageCache.Key("plan", 1, 1, 1, ByteBuffer.allocate(100));
+        var largeKey = new PageCache.Key("plan", 1, 1, 1, ByteBuffer.allocate(64 << 10));
+        cache.addPage(smallKey, page);
+        cache.addPage(largeKey, page);
+
+        assertThat(cache.getPage(smallKey)).isNotNull();
+        assertThat(cache.getPage(largeKey)).isNull();
     }
 
     private List<String> selectRows(String text, int pageSize) {

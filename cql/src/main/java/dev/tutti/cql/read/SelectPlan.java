@@ -35,10 +35,6 @@ final class SelectPlan implements Plan {
      */
     record Ordering(boolean isReversed, int sortColumnCount) {}
 
-    /** All that a page of an unrestricted SELECT depends on, apart from the table's content. */
-    private record PageKey(
-            SelectPlan plan, int rowLimit, int partitionRowLimit, int pageSize, ByteBuffer pagingState) {}
-
     static final int NO_GROUPING = -1;
 
     private static final int NO_LIMIT = Integer.MAX_VALUE;
@@ -64,6 +60,7 @@ final class SelectPlan implements Plan {
     /** Whether the statement selects all columns and has no WHERE clause, and so calls no function. */
     private final boolean isUnrestricted;
 
+    private final Object planId = new Object();
     private final TableAccess access;
     private final String description;
     private final Consumer<StatementAttempt> starter = this::start;
@@ -175,10 +172,10 @@ final class SelectPlan implements Plan {
                     "Cannot page a query with both ORDER BY and IN on the partition key; disable paging");
         }
         PageCache cache = isUnrestricted ? store.getPageCache() : null;
-        PageKey key = cache == null
+        PageCache.Key key = cache == null
                 ? null
-                : new PageKey(
-                        this,
+                : new PageCache.Key(
+                        planId,
                         rowLimit,
                         partitionRowLimit,
                         pageSize,
