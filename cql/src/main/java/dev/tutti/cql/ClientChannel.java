@@ -17,6 +17,9 @@ public interface ClientChannel {
     /** Returns a future that is complete while the client keeps up with its responses. It never fails. */
     CompletableFuture<Void> waitUntilWritable();
 
+    /** Stops or resumes reading requests. Those that the channel has already read still arrive. */
+    void setReadingPaused(boolean isPaused);
+
     /** Sends the pending output, then closes the socket. */
     void closeAfterFlush();
 

@@ -200,6 +200,9 @@ final class RequestPathBenchmark implements DataService, ClientChannel {
     }
 
     @Override
+    public void setReadingPaused(boolean isPaused) {}
+
+    @Override
     public void closeAfterFlush() {
         throw new UnsupportedOperationException();
     }

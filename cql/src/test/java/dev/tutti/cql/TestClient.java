@@ -245,6 +245,9 @@ final class TestClient implements ClientChannel {
     }
 
     @Override
+    public void setReadingPaused(boolean isPaused) {}
+
+    @Override
     public void closeAfterFlush() {
         isClosed = true;
     }

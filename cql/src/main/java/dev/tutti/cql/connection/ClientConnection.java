@@ -147,7 +147,7 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
         AdmissionGate gate = shard.getAdmissionGate();
         if (!isReady() || !isStatement(opcode) || gate.mayStart(session)) {
             dispatchFrame(flags, streamId, opcode, frameBody, 0);
-        } else if (gate.tryReserve(session, streamId, frameBody.remaining())) {
+        } else if (gate.tryReserve(session, channel, streamId, frameBody.remaining())) {
             byte[] body = frameBody.readBytes(frameBody.remaining());
             gate.enqueue(session, streamId, body.length, new WaitingFrame(this, flags, streamId, opcode, body));
         }
@@ -226,6 +226,7 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
         codec.selectCompression(options.get(COMPRESSION_OPTION));
         driver = DriverProfile.fromStartupOptions(options);
         session.setClientId(options.get("CLIENT_ID"));
+        session.setStreamIdCount(driver.getStreamIdCount());
         session.setRepeatsAnyStatement(driver.repeatsAnyStatement());
         if (driver.connectsToDrainingNodes()) {
             service.addAliasedConnection(this);

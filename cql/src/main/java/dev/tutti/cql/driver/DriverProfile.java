@@ -65,6 +65,15 @@ public enum DriverProfile {
         return this == PYTHON;
     }
 
+    /** Returns how many requests the driver has in flight on one connection at most, by default. */
+    public int getStreamIdCount() {
+        return switch (this) {
+            case JAVA, EARLY_JAVA_4, LEGACY_JAVA -> 1 << 10;
+            case NODE_JS -> 2 << 10;
+            case PYTHON, OTHER -> 32 << 10;
+        };
+    }
+
     /** See {@link Session#repeatsAnyStatement}. */
     public boolean repeatsAnyStatement() {
         return this == PYTHON;

@@ -1,26 +1,31 @@
 package dev.tutti.cql.execution;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.memory.MemoryPool;
 import dev.tutti.core.memory.Reservation;
 import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.cql.ClientChannel;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.cql.protocol.Frame;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 
 /**
  * Decides when a shard starts a request. It waits undecoded while the shard's {@link SlotPool} has no slot for it, or the
  * loop's iteration has no time left, which slows every client that bounds its requests in flight. A request that has
- * waited for {@link #TIMEOUT_NANOS} is refused. See journal/design/overload.md and admission-by-cost.md. Confined to the
+ * waited for {@link #TIMEOUT_NANOS} is refused, unless the backlog is small or a burst. See journal/design/overload.md and admission-by-cost.md. Confined to the
  * shard's loop.
  */
 public final class AdmissionGate {
     private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    /** The timeout while the backlog is small, and of the few requests of a control connection. */
+    /** The timeout while the backlog is small or a burst, and of the few requests of a control connection. */
     private static final long LONG_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** The stock Java driver's limit for a connection, so that a single session is not refused for its own backlog. */
@@ -33,6 +38,15 @@ public final class AdmissionGate {
 
     /** The same while the shard is overloaded, where longer iterations would delay the clients that do not wait. */
     private static final long OVERLOADED_START_BUDGET_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
+    /**
+     * Cheap reads and writes that take longer than this were interpreted or preempted. An iteration of only such statements
+     * starts as many as fit its budget at this cost, or it would start too few to batch their messages and syncs.
+     */
+    private static final long MAX_CHEAP_STEP_NANOS = TimeUnit.MICROSECONDS.toNanos(16);
+
+    /** Such an iteration still ends after this many times its budget. Beside expensive statements it has only the budget. */
+    private static final int MAX_BUDGET_FACTOR = 16;
 
     /** A shorter wait for the loop alone is a burst, and no sign of overload. */
     private static final long MAX_BURST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -48,6 +62,9 @@ public final class AdmissionGate {
     /** Under overload most responses are this one, so it is encoded once. */
     private static final byte[] REFUSAL_BODY = encodeRefusal();
 
+    /** A connection that was idle for this long has not turned to expensive statements. */
+    private static final long MIN_IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private final EventLoop loop;
     private final SlotPool pool;
     private final SlowReplicaPools slowReplicaPools;
@@ -55,9 +72,14 @@ public final class AdmissionGate {
     private final long targetQueuedBytes;
     private final Runnable startTask = this::startRequests;
 
+    /** The connections whose further requests wait in their sockets. Each has a waiting request. */
+    private final Map<Session, ClientChannel> pausedChannels = new LinkedHashMap<>();
+
     /** The time that statements have run on the loop since startTask began last. */
     private long usedNanos;
 
+    private long stepCount;
+    private boolean hasRunExpensiveStep;
     private boolean isStartScheduled;
     private boolean isExpiryScheduled;
 
@@ -81,16 +103,28 @@ public final class AdmissionGate {
 
     /** Returns whether a request that session has just received may start. If not, pass it to {@link #enqueue}. */
     public boolean mayStart(Session session) {
-        return usedNanos < getBudgetNanos() && pool.mayStart(session.getAccount());
+        return hasTimeLeft() && pool.mayStart(session.getAccount());
     }
 
     private long getBudgetNanos() {
         return pool.limit.isOverloaded() ? OVERLOADED_START_BUDGET_NANOS : START_BUDGET_NANOS;
     }
 
+    private boolean hasTimeLeft() {
+        long budgetNanos = getBudgetNanos();
+        return usedNanos < budgetNanos
+                || (!hasRunExpensiveStep
+                        && stepCount * MAX_CHEAP_STEP_NANOS < budgetNanos
+                        && usedNanos < MAX_BUDGET_FACTOR * budgetNanos
+                        && !pool.hasExpensiveRequests()
+                        && !slowReplicaPools.hasExpensiveRequests());
+    }
+
     /** Records that a statement has run on the loop for nanos. */
-    void recordLoopTime(int classIndex, long nanos) {
+    void recordLoopTime(int classIndex, boolean isDataStatement, long nanos) {
         pool.chargeClass(classIndex, nanos);
+        stepCount++;
+        hasRunExpensiveStep |= !isDataStatement || classIndex != CostEstimate.CHEAP_CLASS_INDEX;
         usedNanos += nanos;
         // Renewing the budget costs a timer, so it waits until half is used, which may take many iterations.
         if (usedNanos >= getBudgetNanos() / 2) {
@@ -98,20 +132,51 @@ public final class AdmissionGate {
         }
     }
 
-    /** Answers Overloaded and returns false unless the queue of session has memory for a request of bodyBytes. */
-    public boolean tryReserve(Session session, int streamId, int bodyBytes) {
+    /**
+     * Answers Overloaded and returns false unless the queue of session has memory for a request of bodyBytes. If that fills
+     * the queue, channel may not be read until it has room again.
+     */
+    public boolean tryReserve(Session session, ClientChannel channel, int streamId, int bodyBytes) {
         if (!pool.hasFreeSlot()) {
             pool.limit.recordWait();
         }
         long addedBytes = (long) bodyBytes + REQUEST_OVERHEAD_BYTES;
         long totalBytes = pool.getQueuedBytes() + addedBytes;
-        boolean hasRoom = (pool.hasRoom(session.getAccount(), addedBytes, targetQueuedBytes) || isBacklogSmall(pool))
+        long nowNanos = getNowNanos();
+        if (!isExpiryScheduled) {
+            pool.updateBurstDetector(nowNanos);
+        }
+        boolean isFull = !pool.hasRoom(session.getAccount(), addedBytes, targetQueuedBytes);
+        if (isFull) {
+            pool.burstDetector.recordBacklog(nowNanos);
+        }
+        boolean shouldPause = isFull && mayPauseReading();
+        boolean hasRoom = (!isFull || isBacklogSmall(pool) || (shouldPause && totalBytes <= 2 * targetQueuedBytes))
                 && (totalBytes <= reservation.getByteCount()
                         || reservation.tryResize(totalBytes + targetQueuedBytes / RESERVATION_STEP_DIVISOR));
         if (!hasRoom) {
             refuseFrame(session, streamId, 0);
+        } else if (shouldPause && pausedChannels.put(session, channel) == null) {
+            channel.setReadingPaused(true);
         }
         return hasRoom;
+    }
+
+    /** Nothing bounds a request's time in its socket, so a lasting lack of slots leads to refusals instead. */
+    private boolean mayPauseReading() {
+        return pool.burstDetector.isBurst() || pool.hasFreeSlot();
+    }
+
+    private void resumeReading() {
+        if (pausedChannels.isEmpty()) {
+            return;
+        }
+        for (Session session : List.copyOf(pausedChannels.keySet())) {
+            SlotPool.Account account = session.getAccount();
+            if (account.requests.isEmpty() || pool.getQueuedBytes() < targetQueuedBytes || !mayPauseReading()) {
+                requireNonNull(pausedChannels.remove(session)).setReadingPaused(false);
+            }
+        }
     }
 
     private boolean isBacklogSmall(SlotPool slotPool) {
@@ -124,8 +189,12 @@ public final class AdmissionGate {
      * @param starter runs the request, and takes the nanoseconds that it has waited
      */
     public void enqueue(Session session, int streamId, int bodyBytes, LongConsumer starter) {
+        long nowNanos = getNowNanos();
+        if (session.getInFlightCount() == 0 && nowNanos - session.getAccount().lastSuccessNanos > MIN_IDLE_NANOS) {
+            session.getCost().discardOutlier();
+        }
         session.addInFlightCount(1);
-        pool.enqueue(session.getAccount(), new QueuedFrame(session, streamId, bodyBytes, getNowNanos(), starter));
+        pool.enqueue(session.getAccount(), new QueuedFrame(session, streamId, bodyBytes, nowNanos, starter));
         scheduleStart();
     }
 
@@ -173,13 +242,16 @@ public final class AdmissionGate {
     private void startRequests() {
         isStartScheduled = false;
         usedNanos = 0;
+        stepCount = 0;
+        hasRunExpensiveStep = false;
         slowReplicaPools.forEachPool(this::startRequests);
         startRequests(pool);
+        resumeReading();
     }
 
     private void startRequests(SlotPool slotPool) {
         slotPool.beginTurns();
-        for (SlotPool.Account account; usedNanos < getBudgetNanos() && (account = slotPool.pollTurn()) != null; ) {
+        for (SlotPool.Account account; hasTimeLeft() && (account = slotPool.pollTurn()) != null; ) {
             long nowNanos = getNowNanos();
             do {
                 WaitingRequest request = slotPool.removeOldest(account);
@@ -202,11 +274,16 @@ public final class AdmissionGate {
         refuseExpiredRequests(pool, nowNanos);
         slowReplicaPools.forEachPool(slotPool -> refuseExpiredRequests(slotPool, nowNanos));
         reservation.forceResize(pool.getQueuedBytes());
+        if (!pausedChannels.isEmpty()) {
+            pool.burstDetector.recordBacklog(nowNanos);
+            resumeReading();
+        }
         // A client may have resumed reading its responses, or a limit may have risen.
         scheduleStart();
     }
 
     private void refuseExpiredRequests(SlotPool slotPool, long nowNanos) {
+        slotPool.updateBurstDetector(nowNanos);
         slotPool.refuseRequests(
                 account -> {
                     long waitNanos = nowNanos - account.requests.getFirst().receivedNanos();
@@ -219,7 +296,9 @@ public final class AdmissionGate {
     }
 
     private long getTimeoutNanos(SlotPool.Account account) {
-        return account.hasControlRequests() || isBacklogSmall(account.pool) ? LONG_TIMEOUT_NANOS : TIMEOUT_NANOS;
+        return account.hasControlRequests() || isBacklogSmall(account.pool) || account.pool.burstDetector.isBurst()
+                ? LONG_TIMEOUT_NANOS
+                : TIMEOUT_NANOS;
     }
 
     private long getNowNanos() {

@@ -29,6 +29,11 @@ final class CostEstimate {
     /** A measured time may include a pause of the thread, so it counts for at most this many times the estimate. */
     private static final int MAX_LOOP_TIME_FACTOR = 4;
 
+    /** An expensive statement is an outlier if it follows this many of the cheapest class. */
+    private static final int MIN_CHEAP_COUNT_BEFORE_OUTLIER = 16;
+
+    private long consecutiveCheapCount;
+    private boolean hasOutlier;
     private long loopNanos;
     private long workNanos = REQUEST_NANOS;
     private boolean hasFinishedDataStatement;
@@ -67,5 +72,20 @@ final class CostEstimate {
     void recordWork(long nanos, boolean isDataStatement) {
         workNanos = (workNanos + nanos) >> 1;
         hasFinishedDataStatement |= isDataStatement;
+        if (nanos >> SLOT_NANOS_BITS > 0) {
+            hasOutlier = consecutiveCheapCount >= MIN_CHEAP_COUNT_BEFORE_OUTLIER;
+            consecutiveCheapCount = 0;
+        } else if (isDataStatement) {
+            consecutiveCheapCount++;
+        }
+    }
+
+    /** Returns to the estimate for cheap statements if the last expensive one was an outlier. */
+    void discardOutlier() {
+        if (hasOutlier) {
+            hasOutlier = false;
+            loopNanos = 0;
+            workNanos = REQUEST_NANOS;
+        }
     }
 }

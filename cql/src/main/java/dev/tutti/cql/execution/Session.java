@@ -41,6 +41,7 @@ public final class Session {
     private Runnable peerReadListener = () -> {};
     private Runnable schemaReadListener = () -> {};
     private int inFlightCount;
+    private int streamIdCount = Short.MAX_VALUE;
     private boolean hasAccessedData;
     private boolean readsColumnsOfEachPage;
     private boolean repeatsAnyStatement;
@@ -95,6 +96,15 @@ public final class Session {
 
     public void setRepeatsAnyStatement(boolean newRepeatsAnyStatement) {
         repeatsAnyStatement = newRepeatsAnyStatement;
+    }
+
+    /** Returns how many requests the client is expected to have in flight at most. */
+    int getStreamIdCount() {
+        return streamIdCount;
+    }
+
+    public void setStreamIdCount(int newStreamIdCount) {
+        streamIdCount = newStreamIdCount;
     }
 
     /** Returns a flag for other threads, which is true until {@link #close}. */

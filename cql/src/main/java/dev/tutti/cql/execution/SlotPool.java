@@ -27,6 +27,9 @@ final class SlotPool {
         /** Oldest first. */
         final ArrayDeque<WaitingRequest> requests = new ArrayDeque<>(0);
 
+        /** When a read or write last succeeded with this pool's slots. */
+        long lastSuccessNanos;
+
         private long queuedBytes;
         private int runningCount;
         private int slotCount;
@@ -35,6 +38,7 @@ final class SlotPool {
         Account(SlotPool pool, Session session) {
             this.pool = pool;
             this.session = session;
+            lastSuccessNanos = pool.shard.getLoop().getClock().getMonotonicNanos();
         }
 
         /** Returns the number of running and waiting requests. */
@@ -85,6 +89,7 @@ final class SlotPool {
     private static final int MIN_STATEMENT_COUNT = 4;
 
     final ConcurrencyLimit limit;
+    final BurstDetector burstDetector = new BurstDetector();
 
     private final CqlShard shard;
     private final CostClass[] classes = new CostClass[CostEstimate.CLASS_COUNT];
@@ -127,6 +132,16 @@ final class SlotPool {
 
     long getQueuedBytes() {
         return queuedBytes;
+    }
+
+    /** Returns whether a request of a class above the cheapest is running or waiting. */
+    boolean hasExpensiveRequests() {
+        for (int index = CostEstimate.CHEAP_CLASS_INDEX + 1; index < classes.length; index++) {
+            if (classes[index].slotCount > 0 || !classes[index].turns.isEmpty()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     boolean hasFreeSlot() {
@@ -355,6 +370,18 @@ final class SlotPool {
             costClass.turns.add(account);
         }
         return null;
+    }
+
+    void updateBurstDetector(long nowNanos) {
+        long maxWaitNanos = 0;
+        for (CostClass costClass : classes) {
+            for (Account account : costClass.turns) {
+                maxWaitNanos = Math.max(
+                        maxWaitNanos, nowNanos - account.requests.getFirst().receivedNanos());
+            }
+        }
+        burstDetector.update(
+                maxWaitNanos, getRequestCount() > shard.getSettings().maxInFlightRequestsPerShard(), nowNanos);
     }
 
     /** Refuses each account's oldest request for as long as isExpired holds. */

@@ -24,10 +24,10 @@ final class SlowReplicaPools {
     /** The lowest limits of all pools add up to at most this. */
     private static final int TOTAL_MIN_SLOT_COUNT = 2 * ConcurrencyLimit.MIN_COUNT;
 
-    /** Half of the stock Java driver's stream ids. The others stay free for the connection's other ranges. */
-    private static final int MAX_CONNECTION_REQUEST_COUNT = 512;
+    /** This fraction of a connection's stream ids stays free for its other ranges. */
+    private static final int FREE_STREAM_ID_DIVISOR = 8;
 
-    /** That bound applies once the connection's oldest request has waited this long, so a brief stall refuses nothing. */
+    /** That applies once the connection's oldest request has waited this long. */
     private static final long MAX_BRIEF_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** What a decoded statement holds besides its body. */
@@ -65,6 +65,10 @@ final class SlowReplicaPools {
             }
         }
         return false;
+    }
+
+    boolean hasExpensiveRequests() {
+        return !poolsBySetId.isEmpty() && poolsBySetId.values().stream().anyMatch(SlotPool::hasExpensiveRequests);
     }
 
     void forEachPool(Consumer<SlotPool> action) {
@@ -140,17 +144,22 @@ final class SlowReplicaPools {
     }
 
     private boolean hasRoom(SlotPool.Account account, WaitingRequest request, long nowNanos) {
+        return !isExhaustingStreamIds(account, nowNanos)
+                && (!account.pool.hasWaitingRequests()
+                        || account.pool.hasRoom(account, request.getQueuedBytes(), targetQueuedBytes));
+    }
+
+    /** Returns whether the statements for slow replicas are about to take the stream ids that other ranges are using. */
+    private static boolean isExhaustingStreamIds(SlotPool.Account account, long nowNanos) {
         WaitingRequest oldest = account.requests.peek();
-        // Those of the connection's requests that are in any of these pools.
-        int requestCount = account.session.getInFlightCount()
-                - account.session.getAccount().getRequestCount();
-        if (oldest != null
-                && requestCount > MAX_CONNECTION_REQUEST_COUNT
-                && nowNanos - oldest.receivedNanos() > MAX_BRIEF_WAIT_NANOS) {
-            return false;
-        }
-        return !account.pool.hasWaitingRequests()
-                || account.pool.hasRoom(account, request.getQueuedBytes(), targetQueuedBytes);
+        SlotPool.Account sharedAccount = account.session.getAccount();
+        int streamIdCount = account.session.getStreamIdCount();
+        int inFlightCount = account.session.getInFlightCount();
+        return oldest != null
+                && inFlightCount > streamIdCount - streamIdCount / FREE_STREAM_ID_DIVISOR
+                && inFlightCount - sharedAccount.getRequestCount() > streamIdCount / 2
+                && nowNanos - oldest.receivedNanos() > MAX_BRIEF_WAIT_NANOS
+                && sharedAccount.lastSuccessNanos - oldest.receivedNanos() > 0;
     }
 
     private record QueuedStatement(

@@ -77,7 +77,7 @@ public final class StatementContext extends SlotHolder {
     /** Records that a step of the statement has run on the loop from stepStartNanos until now. */
     void recordStep(long stepStartNanos) {
         long nanos = session.getShard().getLoop().getClock().getMonotonicNanos() - stepStartNanos;
-        getGate().recordLoopTime(classIndex, nanos);
+        getGate().recordLoopTime(classIndex, kind != RequestKind.OTHER, nanos);
         // A read or write wakes other threads, which often preempt this one. Apart from parsing, addWork has its cost.
         session.getCost()
                 .recordLoopTime(
@@ -333,6 +333,7 @@ public final class StatementContext extends SlotHolder {
             pool.limit.recordRefusal(nowNanos);
         } else if (error == null && kind != RequestKind.OTHER && !isBackground()) {
             pool.limit.recordSuccess(latencyNanos, nowNanos);
+            account.lastSuccessNanos = nowNanos;
         }
         pool.releaseSlots(this);
         addWork(0, memory.getBodyBytes());

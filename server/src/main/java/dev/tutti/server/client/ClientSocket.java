@@ -78,6 +78,7 @@ final class ClientSocket extends SocketHandler implements ClientChannel {
     private @Nullable Cancellable stallTimeout;
     private boolean isFlushQueued;
     private boolean isClosing;
+    private boolean isReadingPaused;
     private boolean hasLargeRequests;
     private @Nullable ConnectionDrain drain;
 
@@ -226,6 +227,18 @@ final class ClientSocket extends SocketHandler implements ClientChannel {
     }
 
     @Override
+    public void setReadingPaused(boolean isPaused) {
+        isReadingPaused = isPaused;
+        uploadTimeout.setSuspended(isPaused);
+        updateAutoRead();
+    }
+
+    private void updateAutoRead() {
+        channel.config().setAutoRead(channel.isWritable() && !isReadingPaused);
+        uploadTimeout.restartTimeout();
+    }
+
+    @Override
     public void closeAfterFlush() {
         if (!isClosing) {
             isClosing = true;
@@ -242,8 +255,7 @@ final class ClientSocket extends SocketHandler implements ClientChannel {
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         boolean isWritable = channel.isWritable();
-        channel.config().setAutoRead(isWritable);
-        uploadTimeout.restartTimeout();
+        updateAutoRead();
         if (!isClosing) {
             cancelStallTimeout();
             startStallTimeout();

@@ -16,6 +16,7 @@ final class UploadTimeout {
     private int partialRequestBytes;
     private int bytesAtProgress;
     private long progressNanos;
+    private boolean isSuspended;
 
     UploadTimeout(EventLoop loop, long timeoutNanos, Runnable timeoutHandler) {
         this.loop = loop;
@@ -40,6 +41,11 @@ final class UploadTimeout {
         progressNanos = loop.getClock().getMonotonicNanos();
     }
 
+    /** The client is not at fault while the node does not read from it. */
+    void setSuspended(boolean newIsSuspended) {
+        isSuspended = newIsSuspended;
+    }
+
     void cancel() {
         if (timer != null) {
             timer.cancel();
@@ -47,7 +53,8 @@ final class UploadTimeout {
     }
 
     private void checkProgress() {
-        long remainingNanos = timeoutNanos - (loop.getClock().getMonotonicNanos() - progressNanos);
+        long remainingNanos =
+                isSuspended ? timeoutNanos : timeoutNanos - (loop.getClock().getMonotonicNanos() - progressNanos);
         if (partialRequestBytes == 0) {
             timer = null;
         } else if (remainingNanos > 0) {

@@ -16,6 +16,7 @@ import dev.tutti.cql.protocol.Wire;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.testkit.simulation.SimulatedProcess;
 import dev.tutti.testkit.simulation.Simulation;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -34,6 +35,8 @@ public final class CqlClient {
     private final CqlConnection connection;
     private final Map<Integer, CompletableFuture<CqlResponse>> responsesByStreamId = new TreeMap<>();
     private final CompletableFuture<CqlResponse> login;
+    private final ArrayDeque<byte[]> unreadFrames = new ArrayDeque<>();
+    private boolean isReadingPaused;
     private int nextStreamId;
     private boolean isConnected = true;
 
@@ -112,13 +115,21 @@ public final class CqlClient {
                 .toByteArray();
         if (isConnected) {
             loop.execute(() -> {
-                var _ = process.chargeMessage(frame.length);
-                connection.receive(frame, 0, frame.length);
+                unreadFrames.add(frame);
+                readFrames();
             });
         } else {
             complete(streamId, CqlResponse.DISCONNECTED, 0);
         }
         return response;
+    }
+
+    private void readFrames() {
+        while (!isReadingPaused && !unreadFrames.isEmpty()) {
+            byte[] frame = unreadFrames.remove();
+            var _ = process.chargeMessage(frame.length);
+            connection.receive(frame, 0, frame.length);
+        }
     }
 
     private void complete(int streamId, CqlResponse value, long delayNanos) {
@@ -161,6 +172,14 @@ public final class CqlClient {
         @Override
         public CompletableFuture<Void> waitUntilWritable() {
             return CompletableFuture.completedFuture(null);
+        }
+
+        @Override
+        public void setReadingPaused(boolean isPaused) {
+            isReadingPaused = isPaused;
+            if (!isPaused) {
+                loop.execute(CqlClient.this::readFrames);
+            }
         }
 
         @Override

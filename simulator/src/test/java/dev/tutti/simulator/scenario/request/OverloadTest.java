@@ -8,6 +8,7 @@ import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.simulator.statement.CqlClient;
 import dev.tutti.simulator.statement.FrontEnds;
 import dev.tutti.simulator.statement.StatementLoad;
+import dev.tutti.testkit.junit.ExpectedFailure;
 import dev.tutti.testkit.simulation.WorkCosts;
 import java.time.Duration;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -67,11 +69,7 @@ class OverloadTest {
     @MethodSource("listLoads")
     void servesLightClientAndKeepsUsefulRate(Load load) {
         CqlClient lightClient = connect(1).getFirst();
-        scenario.executeStatement(lightClient, "CREATE TABLE music.small (k int PRIMARY KEY, v int)");
-        scenario.executeStatement(lightClient, "CREATE TABLE music.wide (k int, c int, v text, PRIMARY KEY (k, c))");
-        scenario.executeStatement(
-                lightClient,
-                "UPDATE music.wide SET v = '" + "x".repeat(100) + "' WHERE k = 0 AND c IN " + listKeys(1, ROW_COUNT));
+        createTables(lightClient);
         String columns = IntStream.range(0, 200)
                 .mapToObj(index -> ", column" + index + " int")
                 .collect(Collectors.joining());
@@ -101,6 +99,44 @@ class OverloadTest {
         assertThat(light.getMaxLatency()).isLessThan(DRIVER_TIMEOUT);
         assertThat(usefulCount).isGreaterThan(3 * capacity * 9 / 10);
         assertThat(heavy.getErrorCounts().keySet()).allMatch(error -> error.startsWith("OVERLOADED"));
+    }
+
+    @Test
+    void servesLightClientAfterOneExpensiveRead() {
+        checkLightClientAfterCounts(1);
+    }
+
+    @Test
+    @ExpectedFailure("light client's")
+    void servesLightClientAfterTwoExpensiveReads() {
+        checkLightClientAfterCounts(2);
+    }
+
+    private void checkLightClientAfterCounts(int expensiveReadCount) {
+        String countText = "SELECT count(*) FROM music.wide WHERE k = 0 AND c > ";
+        String readText = "SELECT v FROM music.small WHERE k = -1";
+        CqlClient lightClient = connect(1).getFirst();
+        createTables(lightClient);
+        List<CqlClient> heavyClients = connect(600);
+        IntStream.range(0, 50).forEach(_ -> scenario.executeStatement(lightClient, readText));
+        IntStream.range(0, expensiveReadCount).forEach(_ -> scenario.executeStatement(lightClient, countText + 0));
+        coordinator.getProcess().setWorkCosts(new WorkCosts(50_000, 80));
+        var _ = startLoad(new Load(600, 2, 80, index -> countText + -index), heavyClients, 2);
+        // By then the backlog is no burst.
+        scenario.simulation.runFor(Duration.ofSeconds(6));
+        StatementLoad light =
+                StatementLoad.startClosedLoop(scenario.simulation, List.of(lightClient), 1, () -> readText);
+        light.stopAndWait();
+        assertThat(light.getErrorCounts()).as("light client's errors").isEmpty();
+        assertThat(light.getMaxLatency()).as("light client's latency").isLessThan(DRIVER_TIMEOUT);
+    }
+
+    private void createTables(CqlClient client) {
+        scenario.executeStatement(client, "CREATE TABLE music.small (k int PRIMARY KEY, v int)");
+        scenario.executeStatement(client, "CREATE TABLE music.wide (k int, c int, v text, PRIMARY KEY (k, c))");
+        scenario.executeStatement(
+                client,
+                "UPDATE music.wide SET v = '" + "x".repeat(100) + "' WHERE k = 0 AND c IN " + listKeys(1, ROW_COUNT));
     }
 
     private StatementLoad startLoad(Load load, List<CqlClient> clients, int inFlightCount) {

@@ -16,6 +16,7 @@ import dev.tutti.storage.StorageSettings;
 import dev.tutti.testkit.simulation.SimulatedProcess;
 import dev.tutti.testkit.simulation.WorkCosts;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -29,6 +30,8 @@ class SlowReplicaTest {
     /** The stock Java driver's limit for a connection. */
     private static final int STREAM_ID_COUNT = 1024;
 
+    private static final String JAVA_DRIVER = "Java driver";
+
     enum Fault {
         PAUSES,
         SLOW_PROCESSOR,
@@ -41,12 +44,8 @@ class SlowReplicaTest {
     @ParameterizedTest
     @CsvSource({"PAUSES, 10", "SLOW_PROCESSOR, 10", "SLOW_DISK, 10", "PAUSES, 2500"})
     void servesOtherRanges(Fault fault, int valueBytes) {
-        SimulatedNode coordinator = scenario.getNode(0);
         SimulatedNode slowNode = scenario.getNode(1);
-        CqlClient client = new FrontEnds(scenario.cluster).connect(coordinator, 0, ADMINISTRATOR);
-        scenario.executeStatement(client, "CREATE TABLE music.items (k int PRIMARY KEY, v int, padding text)");
-        List.of(2, 5).forEach(index -> scenario.getNode(index).getMachine().killProcess());
-        scenario.simulation.runFor(Duration.ofSeconds(5));
+        CqlClient client = connectAndKillRack(JAVA_DRIVER);
         StatementLoad slowRanges = startLoad(client, valueBytes, key -> scenario.isReplica(slowNode, key));
         StatementLoad otherRanges = startLoad(client, valueBytes, key -> !scenario.isReplica(slowNode, key));
         scenario.simulation.runFor(Duration.ofMillis(200));
@@ -69,6 +68,35 @@ class SlowReplicaTest {
 
         assertThat(otherRanges.getErrorCounts()).isEmpty();
         assertThat(otherRanges.getMaxLatency()).isLessThan(Duration.ofMillis(200));
+    }
+
+    /** The Java driver stays within its stream ids, and the other one exceeds 1,024 requests in the pool. */
+    @ParameterizedTest
+    @CsvSource({JAVA_DRIVER + ", 1, 950, false", JAVA_DRIVER + ", 1, 750, true", "gocql, 3, 900, true"})
+    void refusesNothingDuringBriefPause(String driverName, int loadCount, int pauseMillis, boolean usesOtherRanges) {
+        SimulatedNode slowNode = scenario.getNode(1);
+        CqlClient client = connectAndKillRack(driverName);
+        var loads = new ArrayList<StatementLoad>();
+        for (int index = 0; index < loadCount; index++) {
+            loads.add(startLoad(client, 10, key -> scenario.isReplica(slowNode, key)));
+        }
+        if (usesOtherRanges) {
+            loads.add(startLoad(client, 10, key -> !scenario.isReplica(slowNode, key)));
+        }
+        slowNode.getProcess().pause();
+        scenario.simulation.runFor(Duration.ofMillis(pauseMillis));
+        slowNode.getProcess().resume();
+        loads.forEach(StatementLoad::stopAndWait);
+
+        assertThat(loads).allSatisfy(load -> assertThat(load.getErrorCounts()).isEmpty());
+    }
+
+    private CqlClient connectAndKillRack(String driverName) {
+        CqlClient client = new FrontEnds(scenario.cluster).connect(scenario.getNode(0), 0, ADMINISTRATOR, driverName);
+        scenario.executeStatement(client, "CREATE TABLE music.items (k int PRIMARY KEY, v int, padding text)");
+        List.of(2, 5).forEach(index -> scenario.getNode(index).getMachine().killProcess());
+        scenario.simulation.runFor(Duration.ofSeconds(5));
+        return client;
     }
 
     /** A hundred writes of 2,500 bytes fill the coordinator's window for large writes, and not the replicas' storage. */
