@@ -46,7 +46,30 @@ The coordinator's attempts mark the replicas that they still await after 100 ms.
 so it holds only its body. Statements that started before the mark move too, once anything waits at the gate.
 
 A connection's limit of 512 was at first per pool. In the simulator a second pool appeared, for the slow node together with a briefly overloaded one, and the connection reached 1,111 requests.
-The limit now covers all pools.
+The limit now covers all pools, and [depends on the driver](../bugs/limits/brief-replica-pause-refuses-requests.md).
+
+## Bursts
+
+The time budget [made the gate refuse bursts](../bugs/limits/bounded-load-refused.md). Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| The long timeout for any backlog below 8,192 | A lasting overload of expensive statements would answer nothing within a driver's timeout |
+| Refuse only connections whose backlog still grows | A cold node reads a burst slowly, and a driver without free stream ids does not grow |
+| Never read a connection whose queue is full | Nothing bounds the time to a refusal |
+| **The long timeout, and unread sockets, for a backlog's first 5 s** | 2 x 750 batches had no error in six bursts |
+
+Three cold nodes on four processors of a busy machine got 18,000 requests in 6 s. Semicolons separate runs.
+
+| Design | `Overloaded` | Served in the first 2 s |
+|---|---|---|
+| The previous release | 2,907; 1,877 | 2,736; 3,765 |
+| Bursts alone | 331; 884 | 1,099; 893 |
+| Also count a sixteenth of a cheap statement's time above 10 µs | 0; 674 | 2,820; 2,942 |
+| **Instead, a minimum number of cheap statements per iteration** | 0 | 1,734 |
+
+The minimum changes nothing within the budget. Both at first applied beside expensive statements too, and the light client of `OverloadTest` then timed out beside wide writes.
+Other seeds [do that without either](../bugs/limits/wide-batches-bypass-admission.md#what-remains). The minimum now applies only while no pool has an expensive request.
 
 ## Cost
 

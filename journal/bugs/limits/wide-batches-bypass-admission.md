@@ -11,3 +11,8 @@
 **Cost.** A shard runs about 1,024 mutations of wide statements at once, which bounds their rate where replicas are far away.
 
 **Test.** `OverloadTest`, the load "writes of many partitions".
+
+## What remains
+
+That load passes with the test's seed, where the light client's longest request takes 1.2 s. With seeds 2 to 5 it took 0.4, 0.8, 1.3 and 2.7 s, and with seed 5 four reads timed out.
+The cause was not found. A small change of timing can make the test's own seed fail in that way, so a test that expects the failure would be as unstable.
