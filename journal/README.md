@@ -338,6 +338,8 @@
 
 - [The wait for admission was missing from a statement's age](bugs/limits/admission-wait-before-arrival.md)
 - [The kernel killed a node whose block cache shrank too late](bugs/limits/block-cache-shrinks-too-late.md)
+- [Bursts from clients with bounded concurrency were refused](bugs/limits/bounded-load-refused.md)
+- [A replica's brief pause made requests fail that used to be only delayed](bugs/limits/brief-replica-pause-refuses-requests.md)
 - [Busy programs beside a node starved its collector](bugs/limits/busy-neighbor-starves-collector.md)
 - [Many conditions on one list delayed other clients](bugs/limits/conditions-decode-column-repeatedly.md)
 - [The limits on a statement's cost refused statements that b18cc03 served](bugs/limits/cost-limits-refuse-valid-statements.md)
@@ -349,8 +351,10 @@
 - [A peer's message that broke an invariant was applied, or stopped the node](bugs/limits/invalid-peer-messages.md)
 - [A large logged batch stayed partial without any fault](bugs/limits/large-batch-never-finished.md)
 - [Large requests delay other clients (partly fixed)](bugs/limits/large-requests-delay-clients.md)
+- [One earlier expensive read put a light client in the expensive class](bugs/limits/light-client-refused-after-one-count.md)
 - [Long keys stopped a node at every start](bugs/limits/long-keys-crash-loop.md)
 - [Slow reads on many connections starved a light client](bugs/limits/many-connections-starve-light-client.md)
+- [The page cache of system tables retained large paging states](bugs/limits/page-cache-retains-paging-state.md)
 - [Short invalid statements filled the heap for good](bugs/limits/parser-cache-leak.md)
 - [One statement of a role without rights stopped a node](bugs/limits/parser-stack-overflow.md)
 - [A long prepared statement was compiled on the loop after each schema change](bugs/limits/recompilation-on-the-loop.md)

@@ -66,7 +66,7 @@ Three cold nodes on four processors of a busy machine got 18,000 requests in 6 s
 | The previous release | 2,907; 1,877 | 2,736; 3,765 |
 | Bursts alone | 331; 884 | 1,099; 893 |
 | Also count a sixteenth of a cheap statement's time above 10 µs | 0; 674 | 2,820; 2,942 |
-| **Instead, a minimum number of cheap statements per iteration** | 0 | 1,734 |
+| **Instead, a minimum number of cheap statements per iteration** | 0; 0 | 1,734; 3,995 |
 
 The minimum changes nothing within the budget. Both at first applied beside expensive statements too, and the light client of `OverloadTest` then timed out beside wide writes.
 Other seeds [do that without either](../bugs/limits/wide-batches-bypass-admission.md#what-remains). The minimum now applies only while no pool has an expensive request.

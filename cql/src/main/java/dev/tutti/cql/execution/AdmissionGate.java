@@ -54,6 +54,9 @@ public final class AdmissionGate {
     /** The queues of all shards aim at this fraction of the request pool's shared part, and a large backlog stays within twice that. */
     private static final int POOL_SHARE_DIVISOR = 4;
 
+    /** After its channel has paused, a connection's queue may still grow by this fraction of the target. */
+    private static final int READ_AHEAD_DIVISOR = 8;
+
     private static final int REQUEST_OVERHEAD_BYTES = 96;
 
     /** The reservation grows in steps of this fraction of the target, since each takes a lock. */
@@ -73,7 +76,7 @@ public final class AdmissionGate {
     private final Runnable startTask = this::startRequests;
 
     /** The connections whose further requests wait in their sockets. Each has a waiting request. */
-    private final Map<Session, ClientChannel> pausedChannels = new LinkedHashMap<>();
+    private final Map<Session, PausedChannel> pausedChannels = new LinkedHashMap<>();
 
     /** The time that statements have run on the loop since startTask began last. */
     private long usedNanos;
@@ -151,15 +154,27 @@ public final class AdmissionGate {
             pool.burstDetector.recordBacklog(nowNanos);
         }
         boolean shouldPause = isFull && mayPauseReading();
-        boolean hasRoom = (!isFull || isBacklogSmall(pool) || (shouldPause && totalBytes <= 2 * targetQueuedBytes))
+        boolean hasRoom = (!isFull || isBacklogSmall(pool) || (shouldPause && hasRoomForReadBytes(session, addedBytes)))
                 && (totalBytes <= reservation.getByteCount()
                         || reservation.tryResize(totalBytes + targetQueuedBytes / RESERVATION_STEP_DIVISOR));
         if (!hasRoom) {
             refuseFrame(session, streamId, 0);
-        } else if (shouldPause && pausedChannels.put(session, channel) == null) {
+        } else if (shouldPause && !pausedChannels.containsKey(session)) {
+            long maxQueuedBytes =
+                    session.getAccount().queuedBytes + addedBytes + targetQueuedBytes / READ_AHEAD_DIVISOR;
+            pausedChannels.put(session, new PausedChannel(channel, maxQueuedBytes));
             channel.setReadingPaused(true);
         }
         return hasRoom;
+    }
+
+    private record PausedChannel(ClientChannel channel, long maxQueuedBytes) {}
+
+    /** Returns whether a full queue takes a request that its channel has read before it could pause. */
+    private boolean hasRoomForReadBytes(Session session, long addedBytes) {
+        PausedChannel paused = pausedChannels.get(session);
+        return pool.getQueuedBytes() + addedBytes <= 2 * targetQueuedBytes
+                && (paused == null || session.getAccount().queuedBytes + addedBytes <= paused.maxQueuedBytes());
     }
 
     /** Nothing bounds a request's time in its socket, so a lasting lack of slots leads to refusals instead. */
@@ -174,7 +189,7 @@ public final class AdmissionGate {
         for (Session session : List.copyOf(pausedChannels.keySet())) {
             SlotPool.Account account = session.getAccount();
             if (account.requests.isEmpty() || pool.getQueuedBytes() < targetQueuedBytes || !mayPauseReading()) {
-                requireNonNull(pausedChannels.remove(session)).setReadingPaused(false);
+                requireNonNull(pausedChannels.remove(session)).channel().setReadingPaused(false);
             }
         }
     }

@@ -30,7 +30,8 @@ final class SlotPool {
         /** When a read or write last succeeded with this pool's slots. */
         long lastSuccessNanos;
 
-        private long queuedBytes;
+        long queuedBytes;
+
         private int runningCount;
         private int slotCount;
         private boolean isAwaitingTurn;
