@@ -195,16 +195,17 @@ final class ResultMemoryTest {
     @Test
     void refusesAtOnceBeyondALongQueueThatMovesSlowly() {
         // The gate would start too few reads of larger values to fill the queue.
+        int valueBytes = 70 << 10;
         Prepared insert = client.prepare("INSERT INTO t (k, v) VALUES (?, ?)");
         for (int key = 0; key < LARGE_KEY_COUNT; key++) {
-            client.call(TestClient.createExecute(insert, TestClient.encodeInt(key), ByteBuffer.allocate(70 << 10)));
+            client.call(TestClient.createExecute(insert, TestClient.encodeInt(key), ByteBuffer.allocate(valueBytes)));
         }
         TestClient reader = node.connect();
         otherWork.forceResize(poolBytes);
         sendReads(reader, 1);
         node.simulation.runFor(Duration.ofSeconds(4));
         otherWork.release();
-        assertThat(reader.receiveAll()).singleElement().isInstanceOf(Rows.class);
+        assertLargeRows(reader.receiveAll(), 1, valueBytes);
 
         otherWork.forceResize(poolBytes);
         sendReads(reader, 300);
@@ -267,10 +268,14 @@ final class ResultMemoryTest {
     }
 
     private static void assertLargeRows(List<Message> responses, int expectedCount) {
+        assertLargeRows(responses, expectedCount, VALUE_BYTES);
+    }
+
+    private static void assertLargeRows(List<Message> responses, int expectedCount, int valueBytes) {
         assertThat(responses)
                 .hasSize(expectedCount)
                 .allSatisfy(response -> assertThat(
                                 ((Rows) response).getData().element().getFirst().remaining())
-                        .isEqualTo(VALUE_BYTES));
+                        .isEqualTo(valueBytes));
     }
 }
