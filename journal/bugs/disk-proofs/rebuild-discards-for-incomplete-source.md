@@ -23,3 +23,13 @@ Once a table has outlived its grace period, each damaged replica needs its own `
 rebuilding disk had no space for staging, or if its node crashed between the discard and the commit.
 
 **Tests.** `IncompleteSourceTest`.
+
+## A compaction dropped the rows that were kept
+
+**Found by** a model-run test of this fix: 8 of 1,000 rows were lost in 4 of 4 runs without a metadata majority, and in 1 of 8 with one.
+
+**Cause.** A replica that kept its rows showed those beside its damaged block only once the metadata had recorded the accepted loss. It learns of the override earlier, through a round, and a compaction in between dropped the hidden partition.
+
+**Fix.** An unmerged replica counts as an accepted loss for its storage engine, which salvages at once. **Cost:** none.
+
+**Test.** `IncompleteSourceTest.keepsIntactRowsOfDamagedPartitionBeforeTheLossIsRecorded`.

@@ -51,7 +51,8 @@ record DataShard(ShardContext context, Replica replica, Coordinator coordinator,
         var convergence =
                 new Convergence(settings.convergence(), loop, rpc, storage, cluster, metadata, scheduler, disk);
         metadata.addListener(convergence::onMetadataChanged);
-        storage.setDataLossSource(cluster::hasAcceptedDataLoss);
+        // A peer's override reaches this replica through a round, perhaps long before the metadata records it.
+        storage.setDataLossSource(() -> cluster.hasAcceptedDataLoss() || convergence.hasUnmergedReplica());
         var diskHealth = new DiskHealth(
                 environment.control().eventLoop(),
                 environment.pendingSyncNanos(),

@@ -33,6 +33,7 @@ import dev.tutti.replication.convergence.state.KeyspaceReplicas;
 import dev.tutti.replication.convergence.state.PairWatermarkStore;
 import dev.tutti.replication.convergence.state.PeerShard;
 import dev.tutti.replication.convergence.state.RangeReplica;
+import dev.tutti.replication.convergence.state.RebuildMark;
 import dev.tutti.replication.convergence.state.ReplicaLink;
 import dev.tutti.replication.convergence.state.ReplicaTable;
 import dev.tutti.replication.convergence.state.StateStore;
@@ -179,6 +180,10 @@ public final class Convergence {
                     finishTick();
                     requestProgress();
                 });
+    }
+
+    public boolean hasUnmergedReplica() {
+        return table.getReplicas().stream().anyMatch(replica -> replica.hasMark(RebuildMark.UNMERGED));
     }
 
     /** Starts no further work, and persists nothing more. Call it before storage is closed. */

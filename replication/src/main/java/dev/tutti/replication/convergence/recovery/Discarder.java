@@ -60,6 +60,7 @@ public final class Discarder {
     private final Set<ReplicaLink> linksWithoutStagingSpace = new HashSet<>();
 
     private boolean hasUnloggedDiscardEnd;
+    private boolean hasSkippedDiscard;
     private boolean isRunning;
     private long nextCleanupNanos;
 
@@ -153,6 +154,7 @@ public final class Discarder {
                 finishDiscard(replica);
             } else if (ReadinessRules.hasOnlyUnmergedSources(replica) && mayKeepOldRows(replica)) {
                 replica.skipDiscard();
+                hasSkippedDiscard = true;
                 hasUnloggedDiscardEnd = true;
                 table.getChangedReplicas().add(replica);
             } else {
@@ -177,6 +179,11 @@ public final class Discarder {
      * it in the log: a restart would repeat the discard, and could leave a part of a write that another one superseded.
      */
     public void logDiscardEnds() {
+        if (hasSkippedDiscard) {
+            hasSkippedDiscard = false;
+            // The rows that the replica has kept include the intact ones beside its damaged blocks.
+            context.requireSuccessUnlessClosed(context.storageHealth().salvagePartitions());
+        }
         if (hasUnloggedDiscardEnd) {
             hasUnloggedDiscardEnd = false;
             context.requireSuccessUnlessClosed(store.saveReplicas(table));

@@ -16,6 +16,7 @@ import dev.tutti.simulator.Layouts;
 import dev.tutti.simulator.cluster.ReplicaInspector;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.model.Atom;
+import dev.tutti.simulator.model.RowCodec;
 import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.simulator.workload.Client;
 import dev.tutti.storage.ReadCallback;
@@ -116,6 +117,41 @@ class IncompleteSourceTest {
         trustDisk(second);
 
         requireAllRows();
+    }
+
+    /** Each damaged block hides the whole partition, and the metadata cannot record the override. */
+    @Test
+    void keepsIntactRowsOfDamagedPartitionBeforeTheLossIsRecorded() {
+        scenario = new Scenario(1, Layouts.createFixedLayout(2, 2, LONG_GRACE_SECONDS));
+        first = scenario.getNode(0);
+        second = scenario.getNode(1);
+        keys = List.of(scenario.createKey(0));
+        int rowCount = 10;
+        IntStream.range(0, rowCount)
+                .forEach(row ->
+                        scenario.writeToAll(keys.getFirst(), scenario.createValue(row, RowCodec.LARGE_VALUE_PERIOD)));
+        scenario.converge();
+        scenario.cluster.getNodes().forEach(scenario::compact);
+        scenario.simulation.runFor(Scenario.GRACE);
+        corruptBlock(first, 0);
+        corruptBlock(second, 0.3);
+        scenario.cluster.getNodes().forEach(node -> {
+            CompletableFuture<?> compaction = node.call(DataNode::compact);
+            scenario.simulation.runUntil(compaction::isDone);
+        });
+        scenario.simulation.runFor(SETTLE_TIME);
+        scenario.simulation
+                .getNetwork()
+                .setDropFilter(message -> !message.isLocal()
+                        && (message.getRpcMethod().startsWith("paxos.")
+                                || message.getRpcMethod().startsWith("metadata.")));
+
+        trustDisk(second);
+        scenario.compact(first);
+        setMergesBlocked(false);
+        scenario.simulation.runFor(SETTLE_TIME);
+
+        assertThat(scenario.readAtAll(keys.getFirst())).hasSize(rowCount);
     }
 
     @Test
