@@ -118,6 +118,7 @@
 - [Cassandra as the reference](measurements/cassandra-reference.md)
 - [Runs of catch-up, repair and fills](measurements/catch-up-runs.md)
 - [What the fixes since b18cc03 cost](measurements/cost-of-fixes.md)
+- [What the fixes of protocol version 6 cost](measurements/cost-of-version-6.md)
 - [CPU per operation after the robustness work](measurements/cpu-per-operation.md)
 - [Final measurements](measurements/final-measurements.md)
 - [A sweep of 50,595 seeds](measurements/final-sweep.md)
@@ -169,6 +170,7 @@
 - [Errors that earlier runs left unexplained](reviews/unexplained-errors.md)
 - [A rolling upgrade from 052ba24f with open sessions of four drivers](reviews/upgrade-with-four-drivers.md)
 - [Using Tutti as a newcomer](reviews/user-review.md)
+- [Tests of the fixes of protocol version 6](reviews/version-6-fixes-test.md)
 
 ## bugs/clocks
 
@@ -314,6 +316,7 @@
 - [Node.js and Java 3 never reconnected to a drained node](bugs/drivers/drained-node-never-reconnected.md)
 - ["Let the driver retry" undid deletes](bugs/drivers/driver-retry-advice.md)
 - [Java 3 requests and Python batches were retried without end](bugs/drivers/endless-reprepare.md)
+- [Token-aware gocql sessions lose requests during a drain](bugs/drivers/gocql-fails-during-drain.md)
 - [Java sessions used one node after a restart of the whole cluster](bugs/drivers/java-reconnection-after-full-stop.md)
 - [The Java driver's retry of a `TRUNCATE` deleted later writes](bugs/drivers/java-retry-of-truncate.md)
 - [A Java session's schema statements timed out after a rolling restart](bugs/drivers/java-schema-refresh-blocked.md)

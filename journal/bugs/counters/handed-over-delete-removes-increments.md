@@ -9,6 +9,8 @@
 **Fix.** `HandoverReceiver` reports a partition of counters as not handed over if it has a tombstone from after the replacement, and the node was a last replica or a data loss is on record.
 Refusing deletes without a majority of the acceptors was rejected: it costs availability when nobody replaces the node, and depends on a timeout.
 
-**Cost.** That delete, and the former node's increments in its partition, stay in its data directory. If several replicas that formed a quorum were replaced, the rule needs their data loss to be still on record.
+**Cost.** That delete, and the former node's increments in its partition, stay in its data directory.
 
-**Test.** `CounterHandoverTest.reportsDeleteThatOnlyReplicaAcknowledgedAfterItsReplacement`.
+**A gap in the first fix.** After `clear-data-loss` the rule no longer applied, and a second model-run test lost 33 of 33 counters. That command now marks the handover periods, which outlast it.
+
+**Test.** `CounterHandoverTest.reportsDeleteThatOnlyReplicaAcknowledgedAfterItsReplacement`, `reportsDeleteOfReplacedQuorumAfterTheDataLossIsCleared`.

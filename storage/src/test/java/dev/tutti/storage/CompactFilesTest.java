@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** The change from format version 2 to 3, and the loading of indexes. */
+/** A full compaction under power loss, and the loading of indexes. */
 class CompactFilesTest {
     private static final int PARTITION_COUNT = 300;
     private static final int TRAILER_BYTES = 40;

@@ -10,11 +10,16 @@ import java.util.List;
  *
  * @param startMicros the HLC time of the removal or replacement
  * @param rangeWords the ranges that the disk had in any keyspace, as by {@link BitSet#toLongArray}
+ * @param hasClearedDataLoss whether the record of an accepted data loss was cleared after startMicros
  */
-public record HandoverPeriod(long diskId, long startMicros, List<Long> rangeWords) {
+public record HandoverPeriod(long diskId, long startMicros, List<Long> rangeWords, boolean hasClearedDataLoss) {
     public static HandoverPeriod of(long diskId, long startMicros, BitSet ranges) {
         return new HandoverPeriod(
-                diskId, startMicros, Arrays.stream(ranges.toLongArray()).boxed().toList());
+                diskId, startMicros, Arrays.stream(ranges.toLongArray()).boxed().toList(), false);
+    }
+
+    HandoverPeriod withClearedDataLoss() {
+        return new HandoverPeriod(diskId, startMicros, rangeWords, true);
     }
 
     public boolean containsRange(int range) {

@@ -142,7 +142,12 @@ public record MemberHistory(
     }
 
     public MemberHistory withoutDataLosses() {
-        return new MemberHistory(deadDiskIds, lastReplicas, rebuiltDiskIds, certificates, List.of(), handoverPeriods);
+        List<HandoverPeriod> periods = dataLosses.isEmpty()
+                ? handoverPeriods
+                : handoverPeriods.stream()
+                        .map(HandoverPeriod::withClearedDataLoss)
+                        .toList();
+        return new MemberHistory(deadDiskIds, lastReplicas, rebuiltDiskIds, certificates, List.of(), periods);
     }
 
     /** Adds item unless it is present, and drops the oldest items beyond maxCount. */

@@ -128,7 +128,8 @@ public final class HandoverReceiver {
         }
         MemberHistory history = MemberHistory.of(metadata);
         boolean mayHaveHadQuorum = history.wasLastReplica(period.diskId(), keyspace)
-                || !history.dataLosses().isEmpty();
+                || !history.dataLosses().isEmpty()
+                || period.hasClearedDataLoss();
         return mayHaveHadQuorum && CounterCells.findLatestTombstone(partition.rows()) >= period.startMicros();
     }
 

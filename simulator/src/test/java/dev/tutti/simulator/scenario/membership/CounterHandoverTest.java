@@ -4,6 +4,7 @@ import static dev.tutti.replication.request.ConsistencyLevel.ONE;
 import static dev.tutti.replication.request.ConsistencyLevel.QUORUM;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.metadata.CounterPolicy;
 import dev.tutti.cluster.metadata.MemberHistory;
 import dev.tutti.core.data.PartitionKey;
@@ -17,6 +18,7 @@ import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.statement.CqlResponse;
 import dev.tutti.simulator.statement.FrontEnds;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,6 +100,40 @@ class CounterHandoverTest extends HandoverScenario {
 
         assertThat(readCounter()).containsExactly(1_000);
         assertThat(exit).hasMessageContaining("could NOT hand over 1 partitions of music.plays");
+    }
+
+    @Test
+    void reportsDeleteOfReplacedQuorumAfterTheDataLossIsCleared() {
+        createCounter(Layouts.createFixedLayout(5, 3, LONG_GRACE_SECONDS).withAcceptedDataLoss());
+        scenario.converge();
+        SimulatedNode survivor = listReplicas().getFirst();
+        List<SimulatedNode> formerNodes = listReplicas().subList(1, 3);
+        var replacements = new ArrayList<SimulatedNode>();
+        for (SimulatedNode former : formerNodes) {
+            former.markRetired();
+            replacements.add(scenario.cluster.addNode(former.getRack()));
+            replacements.getLast().setReplacedAddress(former.getAddress());
+        }
+        scenario.simulation
+                .getNetwork()
+                .partition(
+                        formerNodes.stream().map(SimulatedNode::getAddress).toList(),
+                        scenario.cluster.listNodes(other -> !formerNodes.contains(other)).stream()
+                                .map(SimulatedNode::getAddress)
+                                .toList());
+        replacements.forEach(SimulatedNode::start);
+        scenario.simulation.runUntil(() -> replacements.stream().allMatch(SimulatedNode::isServing));
+        acceptDataLoss(replacements.toArray(SimulatedNode[]::new));
+        scenario.simulation.runFor(DETECTION_TIME);
+        execute(node, QUORUM, "DELETE FROM music.plays WHERE k = 1");
+        increment(survivor, QUORUM, 1_000);
+        scenario.simulation.await(
+                survivor.call(dataNode -> dataNode.getCluster().propose(new RingChange.ClearDataLosses())));
+
+        var _ = healAndAwaitExit();
+        var _ = awaitExit();
+
+        assertThat(readCounter()).containsExactly(1_000);
     }
 
     private void createCounter(ClusterLayout layout) {
