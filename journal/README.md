@@ -423,6 +423,7 @@
 - [Repeated pulls of one backlog exceed the simulator's limit](bugs/replication/backlog-pulls-exceed-deadline.md)
 - [Recent differences starved a range's backlog](bugs/replication/backlog-starved-by-recent-pulls.md)
 - [A replay abandoned a batch that its coordinator was starting](bugs/replication/batch-abandoned-while-started.md)
+- [A backlog of logged batches drains too slowly in the simulator](bugs/replication/batch-backlog-drains-slowly.md)
 - [A backlog of logged batches exhausted the heap](bugs/replication/batch-backlog-exhausts-heap.md)
 - [A logged batch at THREE could finish on a minority](bugs/replication/batch-finishes-on-minority.md)
 - [Replays of a large backlog of batches overload the replicas](bugs/replication/batch-replays-overload-replicas.md)

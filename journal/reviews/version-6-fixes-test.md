@@ -13,6 +13,8 @@ Models that wrote none of the code tested on real processes, on a busy machine. 
 | Admission | A crash, and four needless refusals | 104,967 requests through a rack's kill and return |
 | Rebuilds, the log, storage | A loss in a compaction, and a stalled join | 22 disk faults under load, with 38,000 checked reads |
 | Hung disks | Three outages that e44a114f has too | 170,000 operations beside hanging disks, and 14 restores |
+| The second fixes of counters, lists and batches | The gap after `clear-data-loss`. Errors for Node.js processes that share an `id` | 28,000 racing counter operations, 16,800 appends, 1,416 replays of lists across an upgrade |
+| The second fixes of admission, and the salvage | Cold nodes refused 423 to 644 of 5,000 batches in 3 of 3 runs, and e44a114f 175 in 1 of 3. Up to 5,695 of 24,000 schema queries got `Overloaded` | 25 shapes of bursts; seven runs with two or three damaged replicas |
 
 Most of the later finds were caused by a fix. The simulator's random seeds had found none of them.
 
@@ -27,3 +29,5 @@ Most of the later finds were caused by a fix. The simulator's random seeds had f
 | `ResultMemoryTest`, the long queue | A check of the length, and values of 300 KiB | The check is back. The values stay at 70 KiB |
 | `CompactFilesTest` | Power loss while files of version 2 are rewritten, since their writer is gone | **Open.** Only the fixtures cover those files |
 | `AdditionWorkload` | Repeated appends | **Open.** It also has no distinct deletes with one timestamp, and excuses a statement that overlaps a delete |
+| `NodeRemovalTest`, the large partition | The report of a partition that cannot be divided | **Open.** It worked on real nodes |
+| `WithholdingRules` | It counts the grace period that the cut-off node knows, which no receiver uses | **Open.** It also lacks an excuse for withheld deletes of counters |
