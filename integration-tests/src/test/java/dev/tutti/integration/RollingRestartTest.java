@@ -71,7 +71,8 @@ class RollingRestartTest {
     void upgradesPreviousReleaseWithoutClientError() throws Exception {
         String previousRelease = System.getenv(PREVIOUS_RELEASE_VARIABLE);
         System.setProperty(CLASS_PATH_PROPERTY, previousRelease);
-        try (var cluster = TestCluster.create("release-upgrade", 3, Map.of(), false)) {
+        var settings = Map.of("cluster.auto_found", "true");
+        try (var cluster = TestCluster.create("release-upgrade", 3, settings, false)) {
             cluster.startNodes(1, 2, 3);
             cluster.waitUntilHealthy(3);
             var table = new KeyValueTable(cluster);
