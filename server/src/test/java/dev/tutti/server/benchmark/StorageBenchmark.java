@@ -48,7 +48,7 @@ public final class StorageBenchmark implements ReadCallback, WriteCallback {
     private int pendingCount;
     private long generationNanos;
 
-    private StorageBenchmark(EventLoop loop, StorageEngine engine) {
+    StorageBenchmark(EventLoop loop, StorageEngine engine) {
         this.loop = loop;
         this.engine = engine;
     }
@@ -127,7 +127,7 @@ public final class StorageBenchmark implements ReadCallback, WriteCallback {
     }
 
     /** Prints CPU time without that of generating the operations. */
-    private void runPhase(String name, long operationCount, Supplier<?> generator) {
+    void runPhase(String name, long operationCount, Supplier<?> generator) {
         StorageStatistics before = callOnLoop(engine::getStatistics);
         long processStartNanos = getProcessCpuNanos();
         long loopStartNanos = getLoopCpuNanos();

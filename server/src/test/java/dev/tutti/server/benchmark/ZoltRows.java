@@ -15,6 +15,9 @@ import java.util.SplittableRandom;
 /** Generates the replica operations of the zolt workload. */
 final class ZoltRows {
     private static final double ZIPF_EXPONENT = 0.99;
+    /** The key of listener 0 in {@code tutti bench --seed 1}. */
+    private static final long FIRST_KEY = 1L << 44;
+
     private static final int RESUME = 0;
     private static final int LIKES = 1;
     private static final int PLAYLIST = 2;
@@ -26,12 +29,23 @@ final class ZoltRows {
     private final int listenerCount;
     private final int[] rowCounts;
     private final boolean isUniform;
+    private final int firstTableId;
     private final double zipfSpan;
     private long time = 1_800_000_000_000_000L;
     private long preloadedRowCount;
 
     /** @param libraryRowCount the rows of each partition of likes and playlist */
     ZoltRows(int listenerCount, int libraryRowCount, boolean isUniform) {
+        this(0, listenerCount, libraryRowCount, isUniform);
+    }
+
+    /** Returns the operations on the rows of {@code bench/load-files}, whose three tables have consecutive ids. */
+    static ZoltRows ofLoadedFiles(int firstTableId, int listenerCount, boolean isUniform) {
+        return new ZoltRows(firstTableId, listenerCount, 20, isUniform);
+    }
+
+    private ZoltRows(int firstTableId, int listenerCount, int libraryRowCount, boolean isUniform) {
+        this.firstTableId = firstTableId;
         this.isUniform = isUniform;
         this.listenerCount = listenerCount;
         rowCounts = new int[] {5, libraryRowCount, libraryRowCount};
@@ -60,6 +74,10 @@ final class ZoltRows {
         return createWrite(table, drawListener(), random.nextInt(rowCounts[table]), choice == 22 || choice == 26);
     }
 
+    ReadCommand createRead() {
+        return random.nextInt(73) < 58 ? createPointRead() : createSliceRead();
+    }
+
     ReadCommand createPointRead() {
         int table = random.nextInt(58) < 35 ? RESUME : LIKES;
         RowSlice slice = RowSlice.ofRow(createRowKey(random.nextInt(rowCounts[table])));
@@ -79,14 +97,15 @@ final class ZoltRows {
         return (int) Math.pow(1 + random.nextDouble() * zipfSpan, 1 / (1 - ZIPF_EXPONENT)) - 1;
     }
 
-    private static PartitionKey createKey(int table, int listener) {
+    private PartitionKey createKey(int table, int listener) {
         return PartitionKey.of(
-                table, new ByteWriter(Long.BYTES).writeLong(listener).array());
+                firstTableId + table,
+                new ByteWriter(Long.BYTES).writeLong(FIRST_KEY + listener).array());
     }
 
     private static byte[] createRowKey(int row) {
         return RowKeys.createRegularKey(
-                new ByteWriter(Long.BYTES).writeLong(row).array());
+                new ByteWriter(Integer.BYTES).writeInt(row ^ Integer.MIN_VALUE).array());
     }
 
     private Mutation createWrite(int table, int listener, int row, boolean isDelete) {

@@ -25,10 +25,9 @@ import org.jspecify.annotations.Nullable;
  * loop.
  */
 public final class FileCatalog {
-    /** An open file, and how many use it: the current view and each pin. */
+    /** An open file. Its users are the current view and each pin; see {@link SortedFile#addUsers}. */
     private static final class FileUse {
         final SortedFile file;
-        int userCount;
 
         /** The result of {@link #describe}, and the arguments for which it holds. */
         private @Nullable LiveFile description;
@@ -100,25 +99,30 @@ public final class FileCatalog {
 
     /** Keeps files of the current view open until {@link #unpin}, and returns them. */
     public List<LiveFile> pin(List<LiveFile> files) {
-        files.forEach(source -> getUse(source.file().getId()).userCount++);
+        files.forEach(this::pin);
         return files;
     }
 
-    public void unpin(List<LiveFile> pinnedFiles) {
-        for (LiveFile source : pinnedFiles) {
-            releaseUse(getUse(source.file().getId()));
+    public void pin(LiveFile source) {
+        if (source.file().addUsers(1) == 1
+                && !usesByFileId.containsKey(source.file().getId())) {
+            throw new IllegalStateException("fileId=" + source.file().getId() + " is not open");
         }
     }
 
-    private void releaseUse(FileUse use) {
-        use.userCount--;
-        closeIfUnused(use);
+    public void unpin(List<LiveFile> pinnedFiles) {
+        pinnedFiles.forEach(this::unpin);
     }
 
-    private void closeIfUnused(FileUse use) {
-        if (use.userCount == 0) {
-            usesByFileId.remove(use.file.getId());
-            tasks.runCleanup(use.file::close);
+    public void unpin(LiveFile source) {
+        removeUsers(source.file(), 1);
+    }
+
+    /** Closes file if no user remains. */
+    private void removeUsers(SortedFile file, int userCount) {
+        if (file.addUsers(-userCount) <= 0) {
+            Objects.requireNonNull(usesByFileId.remove(file.getId()), "file is not open");
+            tasks.runCleanup(file::close);
         }
     }
 
@@ -222,15 +226,15 @@ public final class FileCatalog {
                 .whenComplete((newManifest, failure) -> {
                     if (failure != null) {
                         // They are not deleted, since the new manifest may be on disk.
-                        addedUses.forEach(this::closeIfUnused);
+                        addedUses.forEach(use -> removeUsers(use.file, 0));
                         edits.forEach(edit -> edit.result().completeExceptionally(Futures.unwrap(failure)));
                         return;
                     }
                     // These stay open for onCommit, even if a discard in the same write has hidden them.
-                    addedUses.forEach(use -> use.userCount++);
+                    addedUses.forEach(use -> use.file.addUsers(1));
                     install(newManifest, addedUses);
                     edits.forEach(edit -> edit.onCommit().run());
-                    addedUses.forEach(this::releaseUse);
+                    addedUses.forEach(use -> removeUsers(use.file, 1));
                     edits.forEach(edit -> edit.result().complete(null));
                 })
                 .thenRun(() -> {});

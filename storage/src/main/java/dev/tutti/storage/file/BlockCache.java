@@ -1,5 +1,6 @@
 package dev.tutti.storage.file;
 
+import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.storage.rows.KeyHash;
 import java.util.LinkedHashMap;
@@ -49,13 +50,13 @@ public final class BlockCache {
     }
 
     /** Records a miss, and may store a copy of content. */
-    void offer(long fileId, long offset, ByteWriter content) {
+    void offer(long fileId, long offset, ByteReader content) {
         long hash = KeyHash.computeForBlock(fileId, offset);
         int slot = getSlot(hash);
-        int length = content.length();
+        int length = content.remaining();
         if (lastMissHashes[slot] == hash
                 && length <= Math.max(maxContentBytes, maxLargeBlockBytes / MIN_LARGE_BLOCK_COUNT)) {
-            ByteWriter copy = new ByteWriter(length).writeBytes(content.array(), 0, length);
+            ByteWriter copy = new ByteWriter(length).writeBytes(content.array(), content.position(), length);
             if (length <= maxContentBytes) {
                 entries[slot] = new Entry(fileId, offset, copy);
             } else {

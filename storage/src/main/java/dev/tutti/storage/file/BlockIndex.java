@@ -22,6 +22,8 @@ abstract sealed class BlockIndex permits CompactIndex, FullKeyIndex {
     /** The last column of a block that ends with a whole row. */
     static final int ROW_END = Integer.MAX_VALUE;
 
+    private static final int SEARCH_FAN_OUT = 8;
+
     /** @param content may have unused bytes at its end */
     static BlockIndex decode(byte[] content) {
         return ContentMarker.isPresent(content, 0, content.length)
@@ -53,6 +55,9 @@ abstract sealed class BlockIndex permits CompactIndex, FullKeyIndex {
 
     abstract long getToken(int entry);
 
+    /** Returns an upper bound of {@link #getToken} that does not decrease within a table, and that the entry itself holds. */
+    abstract long getTokenBound(int entry);
+
     /** Returns an upper bound of the block's HLC times. */
     abstract long getMaxHlcTime(int entry);
 
@@ -74,10 +79,10 @@ abstract sealed class BlockIndex permits CompactIndex, FullKeyIndex {
     }
 
     int findCeiling(PartitionKey key, byte[] rowKey, int columnId) {
-        int low = 0;
+        int low = countEntriesBelow(key.tableId(), key.token());
         int high = getEntryCount();
-        while (low < high) {
-            int middle = (low + high) >>> 1;
+        // The first candidate is the ceiling, unless its separator has about the same token.
+        for (int middle = low; low < high; middle = (low + high) >>> 1) {
             int order = compareEntry(middle, key, rowKey);
             if (order < 0
                     || (order == 0
@@ -88,6 +93,27 @@ abstract sealed class BlockIndex permits CompactIndex, FullKeyIndex {
             } else {
                 high = middle;
             }
+        }
+        return low;
+    }
+
+    /**
+     * Returns the number of entries whose {@link #getTokenBound} is below the token. The loads of one round are
+     * independent, so 512 entries cost about two consecutive misses in the processor's cache, where a binary search has six.
+     */
+    private int countEntriesBelow(int tableId, long token) {
+        int low = 0;
+        for (int count = getEntryCount(); count > 0; ) {
+            int step = (count + SEARCH_FAN_OUT - 1) / SEARCH_FAN_OUT;
+            int skippedCount = 0;
+            for (int end = step; end <= count; end += step) {
+                int entry = low + end - 1;
+                int entryTableId = getTableId(entry);
+                skippedCount +=
+                        (entryTableId == tableId ? getTokenBound(entry) < token : entryTableId < tableId) ? step : 0;
+            }
+            low += skippedCount;
+            count = Math.min(step - 1, count - skippedCount);
         }
         return low;
     }

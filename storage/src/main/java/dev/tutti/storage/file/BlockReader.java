@@ -1,11 +1,15 @@
 package dev.tutti.storage.file;
 
+import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.bytes.MalformedDataException;
 import dev.tutti.core.memory.ReadAllowance;
 import dev.tutti.core.runtime.SalvagingReader;
 import dev.tutti.storage.rows.DetachedValue;
 import java.io.IOException;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,13 +23,21 @@ final class BlockReader {
     /** A short block may decompress to a huge row, which would hold the loop for milliseconds. */
     private static final int MAX_LOOP_CONTENT_BYTES = 2 << 20;
 
+    private static final AtomicLongFieldUpdater<BlockReader> READ_BYTES =
+            AtomicLongFieldUpdater.newUpdater(BlockReader.class, "readBytes");
+
     private final @Nullable ReadPlan plan;
     private final MergeMemory memory;
-    private final ByteWriter content = new ByteWriter();
+
+    /** The last data block. Unless that was compressed, this points to its stored bytes. */
+    private final ByteReader content = new ByteReader();
+
+    private final ByteWriter decompressed = new ByteWriter();
     private final ByteWriter decodedRows = new ByteWriter();
     private @Nullable DetachedValue detachedValue;
     private long contentFileId = NONE;
     private long contentOffset;
+    private boolean isContentBorrowed;
 
     /** Stored bytes, which may reach past the last block that was requested. */
     private final ByteWriter stored = new ByteWriter();
@@ -34,7 +46,7 @@ final class BlockReader {
     private long storedOffset;
     private long blockCount;
 
-    /** Has one writer at a time. */
+    /** Has one writer at a time, which needs no fence. */
     private volatile long readBytes;
 
     private long passedBytes;
@@ -102,90 +114,132 @@ final class BlockReader {
         if (length >= LargeIndexReader.MIN_BLOCK_BYTES) {
             return mayProceed(true) ? file.readSegmentIndex(segment) : null;
         }
-        int start = readStored(file, root, segment, segment);
-        if (start == NOT_READ) {
+        long offset = root.getBlockOffset(segment);
+        byte[] loaded = plan == null ? null : plan.findLoadedBlock(file, offset, length);
+        int start = loaded != null ? 0 : readStored(file, offset, length, length);
+        byte[] array = loaded != null ? loaded : stored.array();
+        if (start == NOT_READ || !tryVerify(file, offset, array, start, length)) {
             return null;
         }
         var indexContent = new ByteWriter(length);
+        BlockCodec.decodeVerified(array, start, length, file.getCompression(), indexContent);
         // BlockIndex ignores the array's unused end.
-        return tryDecode(file, root, segment, start, indexContent) ? BlockIndex.decode(indexContent.array()) : null;
+        return BlockIndex.decode(indexContent.array());
     }
 
-    /** Returns whether the entry's block was read ahead. */
-    boolean isBuffered(SortedFile file, BlockIndex index, int entry) {
-        long start = index.getBlockOffset(entry) - storedOffset;
-        return storedFileId == file.getId() && start >= 0 && start + index.getBlockLength(entry) <= stored.length();
+    /** Returns whether the block was read ahead. */
+    boolean isBuffered(SortedFile file, long offset, int length) {
+        long start = offset - storedOffset;
+        return storedFileId == file.getId() && start >= 0 && start + length <= stored.length();
     }
 
     /**
-     * Returns the content of the entry's data block, which is empty if the block is known to be damaged.
+     * Returns the content of the entry's data block, which is empty if the block is known to be damaged. It is valid until
+     * the next read of data or of an index, and the caller must not move it.
      *
      * @param index the index of the segment
      * @param lastEntry the last block to read ahead
      */
     @Nullable
-    ByteWriter readData(LiveFile source, int segment, BlockIndex index, int entry, int lastEntry) {
+    ByteReader readData(LiveFile source, int segment, BlockIndex index, int entry, int lastEntry) {
+        long offset = index.getBlockOffset(entry);
+        int length = index.getBlockLength(entry);
+        int readLength = lastEntry == entry
+                ? length
+                : Math.toIntExact(index.getBlockOffset(lastEntry) + index.getBlockLength(lastEntry) - offset);
+        return readBlock(source, segment, index, entry, offset, length, readLength);
+    }
+
+    /** Like {@link #readData}, for the only block of a partition. It needs no index unless that block is damaged or large. */
+    @Nullable
+    ByteReader readLocatedBlock(PartitionLocation location) {
+        int length = location.onlyBlockLength;
+        return readBlock(
+                location.source, location.segment, null, location.onlyEntry, location.onlyBlockOffset, length, length);
+    }
+
+    private @Nullable ByteReader readBlock(
+            LiveFile source,
+            int segment,
+            @Nullable BlockIndex knownIndex,
+            int entry,
+            long offset,
+            int length,
+            int readLength) {
         if (isAbandoned()) {
             return null;
         }
         SortedFile file = source.file();
-        long offset = index.getBlockOffset(entry);
-        if (source.isDamaged(offset)) {
-            contentFileId = NONE;
-            detachedValue = null;
-            return content.clear();
-        }
-        if (contentFileId == file.getId() && contentOffset == offset) {
+        if (contentFileId == file.getId() && contentOffset == offset && !source.isDamaged(offset)) {
             return content;
-        }
-        ByteWriter cached = plan == null ? null : plan.findContent(file, offset);
-        if (cached != null) {
-            return cached;
         }
         contentFileId = NONE;
         detachedValue = null;
+        if (source.isDamaged(offset)) {
+            return content.reset(Bytes.EMPTY, 0, 0);
+        }
+        byte[] loaded = plan == null ? null : plan.findLoadedBlock(file, offset, length);
+        ByteWriter cached = plan == null || loaded != null ? null : plan.findContent(file, offset);
+        if (cached != null) {
+            isContentBorrowed = true;
+            return content.reset(cached.array(), 0, cached.length());
+        }
         try {
-            if (!tryReadContent(file, segment, index, entry, lastEntry)) {
+            boolean isLarge = memory.exceedsShare(length);
+            int start = isLarge || loaded != null ? 0 : readStored(file, offset, length, readLength);
+            if (start == NOT_READ) {
+                return null;
+            }
+            byte[] array = loaded != null ? loaded : stored.array();
+            isLarge = isLarge || memory.exceedsShare(getContentLength(array, start, length));
+            boolean isRead = isLarge
+                    ? tryReadLargeBlock(source, segment, knownIndex, entry, offset, length)
+                    : tryDecode(file, offset, array, start, length);
+            if (!isRead) {
                 return null;
             }
         } catch (IOException | MalformedDataException e) {
             // The disk may return the block intact later.
             storedFileId = NONE;
+            BlockIndex index = knownIndex != null ? knownIndex : readSegment(source, segment, true);
+            if (index == null) {
+                // The attempt that has the index fails in the same way.
+                return null;
+            }
             throw describeDamage(file, segment, index, entry, e);
         }
         if (plan != null) {
             plan.offerContent(file, offset, content);
         }
+        isContentBorrowed = loaded != null;
         contentFileId = file.getId();
         contentOffset = offset;
         blockCount++;
         passedBytes = readBytes;
-        readBytes = passedBytes + index.getBlockLength(entry);
+        READ_BYTES.lazySet(this, passedBytes + length);
         return content;
     }
 
-    private boolean tryReadContent(SortedFile file, int segment, BlockIndex index, int entry, int lastEntry)
-            throws IOException {
-        int length = index.getBlockLength(entry);
-        if (!memory.exceedsShare(length)) {
-            int start = readStored(file, index, entry, lastEntry);
-            if (start == NOT_READ) {
-                return false;
-            }
-            if (!memory.exceedsShare(getContentLength(start, length))) {
-                return tryDecode(file, index, entry, start, content);
-            }
-        }
+    private boolean tryReadLargeBlock(
+            LiveFile source, int segment, @Nullable BlockIndex knownIndex, int entry, long offset, int length) {
         if (!mayProceed(true)) {
             return false;
         }
+        BlockIndex index = knownIndex != null ? knownIndex : Objects.requireNonNull(readSegment(source, segment, true));
+        SortedFile file = source.file();
         detachedValue = memory.readBlock(
-                file,
-                index.getBlockOffset(entry),
-                length,
-                e -> describeDamage(file, segment, index, entry, e),
-                content);
+                file, offset, length, e -> describeDamage(file, segment, index, entry, e), decompressed);
+        content.reset(decompressed.array(), 0, decompressed.length());
         return true;
+    }
+
+    /** Forgets the last data block if it belongs to a cache or to the plan, whose buffers are reused after the attempt. */
+    void releaseBorrowedContent() {
+        if (isContentBorrowed) {
+            isContentBorrowed = false;
+            contentFileId = NONE;
+            content.reset(Bytes.EMPTY, 0, 0);
+        }
     }
 
     /** Returns what the content that {@link #readData} returned last lacks. */
@@ -196,21 +250,28 @@ final class BlockReader {
 
     private static DamagedBlockException describeDamage(
             SortedFile file, int segment, BlockIndex index, int entry, Exception cause) {
-        return file.describeDamage(index, entry, file.getRoot().getLowerBound(segment, file.getLowerBound()), cause);
+        // An index that was read again may be the single entry that stands for a damaged segment.
+        int describedEntry = Math.min(entry, index.getEntryCount() - 1);
+        return file.describeDamage(
+                index, describedEntry, file.getRoot().getLowerBound(segment, file.getLowerBound()), cause);
     }
 
-    /** Returns where the entry's block starts in stored, or {@link #NOT_READ}. */
-    private int readStored(SortedFile file, BlockIndex index, int entry, int lastEntry) throws IOException {
-        long offset = index.getBlockOffset(entry);
-        if (!isBuffered(file, index, entry)) {
-            int length = Math.toIntExact(index.getBlockOffset(lastEntry) + index.getBlockLength(lastEntry) - offset);
+    /**
+     * Returns where the block starts in stored, or {@link #NOT_READ}.
+     *
+     * @param readLength includes the blocks to read ahead
+     */
+    private int readStored(SortedFile file, long offset, int length, int readLength) throws IOException {
+        if (!isBuffered(file, offset, length)) {
             storedFileId = NONE;
-            if (!admitBlock(index.getBlockLength(entry))) {
+            // The content may point into stored.
+            contentFileId = NONE;
+            if (!admitBlock(length)) {
                 return NOT_READ;
             }
-            stored.clear().reserve(length);
+            stored.clear().reserve(readLength);
             if (plan == null) {
-                readWithReadAhead(file, offset, index.getBlockLength(entry));
+                readWithReadAhead(file, offset, length);
             } else if (!plan.tryRead(file, offset, stored)) {
                 return NOT_READ;
             }
@@ -230,18 +291,28 @@ final class BlockReader {
         }
     }
 
-    private int getContentLength(int start, int blockLength) {
-        return blockLength < BlockCodec.HEADER_BYTES ? 0 : BlockCodec.getContentLength(stored.array(), start);
+    private static int getContentLength(byte[] array, int start, int blockLength) {
+        return blockLength < BlockCodec.HEADER_BYTES ? 0 : BlockCodec.getContentLength(array, start);
     }
 
-    private boolean tryDecode(SortedFile file, BlockIndex index, int entry, int start, ByteWriter target) {
-        int length = index.getBlockLength(entry);
+    /** Returns false if the block is intact, but too large for the loop. */
+    private boolean tryVerify(SortedFile file, long offset, byte[] array, int start, int length) {
         // A corrupt content length must be reported as damage, not wait for that much memory.
-        BlockCodec.verify(stored.array(), start, length, file.getChecksumSeed(), index.getBlockOffset(entry));
-        if (!admitBlock(getContentLength(start, length))) {
+        BlockCodec.verify(array, start, length, file.getChecksumSeed(), offset);
+        return admitBlock(getContentLength(array, start, length));
+    }
+
+    private boolean tryDecode(SortedFile file, long offset, byte[] array, int start, int length) {
+        if (!tryVerify(file, offset, array, start, length)) {
             return false;
         }
-        BlockCodec.decodeVerified(stored.array(), start, length, file.getCompression(), target);
+        int storedLength = length - BlockCodec.HEADER_BYTES;
+        if (BlockCodec.getContentLength(array, start) == storedLength) {
+            content.reset(array, start + BlockCodec.HEADER_BYTES, storedLength);
+        } else {
+            BlockCodec.decodeVerified(array, start, length, file.getCompression(), decompressed);
+            content.reset(decompressed.array(), 0, decompressed.length());
+        }
         return true;
     }
 
@@ -260,7 +331,7 @@ final class BlockReader {
     }
 
     int getBufferBytes() {
-        return content.array().length + decodedRows.array().length + stored.array().length;
+        return decompressed.array().length + decodedRows.array().length + stored.array().length;
     }
 
     long getBlockCount() {

@@ -114,9 +114,11 @@ final class CompactIndex extends BlockIndex {
     @Override
     long getToken(int entry) {
         int keyOffset = findKey(entry);
-        if (keyOffset >= 0) {
-            return Bytes.getLong(content, findPartition(keyOffset));
-        }
+        return keyOffset < 0 ? getTokenBound(entry) : Bytes.getLong(content, findPartition(keyOffset));
+    }
+
+    @Override
+    long getTokenBound(int entry) {
         return (minShiftedToken + readField(entry, tableWidth, tokenWidth)) << tokenShift | ((1L << tokenShift) - 1);
     }
 

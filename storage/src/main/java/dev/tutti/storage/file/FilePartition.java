@@ -1,6 +1,6 @@
 package dev.tutti.storage.file;
 
-import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RowCursor;
@@ -10,7 +10,6 @@ import dev.tutti.storage.rows.KeyHash;
 import dev.tutti.storage.rows.RowChunks;
 import dev.tutti.storage.rows.RowIterator;
 import dev.tutti.storage.rows.SliceIterator;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -25,13 +24,18 @@ public final class FilePartition implements RowChunks {
     /** A read that passes its row limit is skipping deleted rows, of which there may be many. */
     private static final int MIN_FURTHER_ROW_COUNT = 16;
 
+    private static final PartitionKey NO_KEY = new PartitionKey(0, 0, Bytes.EMPTY);
+
     private final BlockReader reader;
-    private final LiveFile source;
-    private final PartitionKey key;
     private final Section section;
-    private final boolean mightHaveHeader;
+    private final SliceIterator iterator = new SliceIterator(this, SliceIterator.WHOLE_PARTITION, false);
+    private @Nullable PartitionLocation location;
+    private PartitionKey key = NO_KEY;
     private int segment;
-    private BlockIndex index;
+
+    /** The index of segment; null until it is needed. */
+    private @Nullable BlockIndex index;
+
     private int entry;
     private RowSlice slice = SliceIterator.WHOLE_PARTITION;
     private boolean isReversed;
@@ -40,74 +44,38 @@ public final class FilePartition implements RowChunks {
     /** Whether the next chunk is in the current block. */
     private boolean hasRemainingRows;
 
-    private FilePartition(BlockReader reader, LiveFile source, PartitionKey key, int segment, BlockIndex index) {
+    private FilePartition(BlockReader reader) {
         this.reader = reader;
         section = reader.createSection();
-        this.source = source;
-        this.key = key;
-        this.segment = segment;
-        this.index = index;
-        mightHaveHeader = index.mightHaveHeader(KeyHash.compute(key));
     }
 
-    /** Opens partitions, one at a time, and keeps the buffers between them. Not thread-safe. */
+    /** Opens partitions, one at a time, with the same cursor and buffers. Not thread-safe. */
     public static final class Opener {
-        private static final int NO_SEGMENT = -1;
-
         private final BlockReader reader;
-
-        /** Keeps the compiler from removing the loads of {@link #prefetchFilters}. */
-        @SuppressWarnings("UnusedVariable")
-        private int prefetchSum;
+        private final FilePartition partition;
 
         /** @param plan null off the loop, where reads may block */
         public Opener(@Nullable ReadPlan plan, MergeMemory memory) {
             reader = new BlockReader(plan, memory);
+            partition = new FilePartition(reader);
         }
 
         /**
          * Returns null if the filter excludes the partition, if a damaged block hides it, or if the plan lacks its index.
-         * Reads no data block.
+         * Reads no data block. The result is valid until the next call.
          */
         public @Nullable FilePartition open(LiveFile source, PartitionKey key) {
-            return open(source, key, findSegment(source, key));
+            return open(new PartitionLocation(source, PartitionLocation.UNKNOWN), key);
         }
 
-        /** Returns the segment in which the partition would start, or {@link #NO_SEGMENT}. */
-        public int findSegment(LiveFile source, PartitionKey key) {
-            BlockIndex root = source.file().getRoot();
-            int segment = reader.maySearch(root) ? root.findCeiling(key, Bytes.EMPTY) : root.getEntryCount();
-            return segment == root.getEntryCount() ? NO_SEGMENT : segment;
+        /** Like {@link #open(LiveFile, PartitionKey)}, with a location of the same key. */
+        public @Nullable FilePartition open(PartitionLocation location, PartitionKey key) {
+            return partition.tryOpen(location, key) ? partition : null;
         }
 
-        /**
-         * A search of a filter is a chain of misses in the processor's cache. This starts the chains of all sources, so
-         * that they overlap.
-         *
-         * @param segments the results of {@link #findSegment}
-         */
-        public void prefetchFilters(List<LiveFile> sources, int[] segments, PartitionKey key) {
-            long hash = KeyHash.compute(key);
-            int sum = 0;
-            for (int index = 0; index < sources.size(); index++) {
-                BlockIndex cached = segments[index] == NO_SEGMENT
-                        ? null
-                        : sources.get(index).file().getCachedSegment(segments[index]);
-                sum += cached == null ? 0 : cached.prefetchFilter(hash);
-            }
-            prefetchSum += sum;
-        }
-
-        /** Like {@link #open(LiveFile, PartitionKey)}, with the result of {@link #findSegment}. */
-        public @Nullable FilePartition open(LiveFile source, PartitionKey key, int segment) {
-            // Damage in a further block of hidden rows would be reported, although no read needs them.
-            if (segment == NO_SEGMENT || source.isHiddenByDamage(key)) {
-                return null;
-            }
-            BlockIndex index = reader.readSegment(source, segment, true);
-            return index != null && index.mightHavePartition(KeyHash.compute(key))
-                    ? new FilePartition(reader, source, key, segment, index)
-                    : null;
+        /** Releases the partition's file, index and borrowed block. Call it at the end of each attempt on the loop. */
+        public void closePartition() {
+            partition.close();
         }
 
         BlockReader getReader() {
@@ -124,66 +92,152 @@ public final class FilePartition implements RowChunks {
         }
     }
 
-    public LiveFile getSource() {
-        return source;
+    private boolean tryOpen(PartitionLocation newLocation, PartitionKey newKey) {
+        location = newLocation;
+        key = newKey;
+        segment = newLocation.segment;
+        index = null;
+        if (!newLocation.isFiltered) {
+            searchFilter(newLocation);
+        }
+        return newLocation.mightHavePartition;
+    }
+
+    private void searchFilter(PartitionLocation target) {
+        BlockIndex root = target.source.file().getRoot();
+        if (target.segment == PartitionLocation.UNKNOWN) {
+            if (!reader.maySearch(root)) {
+                return;
+            }
+            target.segment = root.findCeiling(key, Bytes.EMPTY);
+        }
+        // Damage in a further block of hidden rows would be reported, although no read needs them.
+        if (target.segment == root.getEntryCount() || target.source.isHiddenByDamage(key)) {
+            target.isFiltered = true;
+            return;
+        }
+        BlockIndex first = moveToSegment(target.segment);
+        if (first != null) {
+            long hash = KeyHash.compute(key);
+            target.mightHavePartition = first.mightHavePartition(hash);
+            target.mightHaveHeader = target.mightHavePartition && first.mightHaveHeader(hash);
+            target.spansSegments = target.mightHavePartition && root.isContinued(target.segment, key);
+            target.isFiltered = true;
+        }
+    }
+
+    private void close() {
+        location = null;
+        key = NO_KEY;
+        index = null;
+        slice = SliceIterator.WHOLE_PARTITION;
+        iterator.reset(slice, false);
+        section.clear();
+        reader.releaseBorrowedContent();
+    }
+
+    private PartitionLocation getLocation() {
+        return Objects.requireNonNull(location, "partition is closed");
+    }
+
+    private LiveFile getSource() {
+        return getLocation().source;
+    }
+
+    private boolean isInOneBlock() {
+        return getLocation().onlyEntry != PartitionLocation.UNKNOWN;
     }
 
     /** Returns false if the partition has only regular rows in this file. */
     public boolean mightHaveHeader() {
-        return mightHaveHeader;
+        return getLocation().mightHaveHeader;
     }
 
     /** Returns false if the filter excludes the regular row with rowKey. Reads no data block. Seek afterwards. */
+    @SuppressWarnings("ReferenceEquality")
     public boolean mightHaveRow(byte[] rowKey) {
-        if (!source.file().getSummary().filtersRows() || !FilterHashes.isListable(rowKey.length)) {
-            return true;
+        PartitionLocation known = getLocation();
+        if (known.filteredRowKey != rowKey) {
+            boolean isListed = known.source.file().getSummary().filtersRows() && FilterHashes.isListable(rowKey.length);
+            BlockIndex rowIndex = isListed ? seekSegment(rowKey, 0) : null;
+            if (isListed && rowIndex == null) {
+                return false;
+            }
+            known.mightHaveRow =
+                    rowIndex == null || rowIndex.mightHaveRow(KeyHash.compute(key), Bytes.computeHash(rowKey));
+            known.filteredRowKey = rowKey;
         }
-        return seekSegment(rowKey, 0) && index.mightHaveRow(KeyHash.compute(key), Bytes.computeHash(rowKey));
+        return known.mightHaveRow;
     }
 
     /** Returns whether the index shows that the partition takes more than blockCount blocks. Call it before a seek. */
     public boolean spansMoreThan(int blockCount) {
-        int lastEntry = index.findCeiling(key, Bytes.EMPTY) + blockCount - 1;
-        return lastEntry < index.getEntryCount() && index.isContinued(lastEntry, key);
+        BlockIndex first = isInOneBlock() ? null : moveToSegment(getLocation().segment);
+        if (first == null) {
+            return false;
+        }
+        int firstEntry = first.findCeiling(key, Bytes.EMPTY);
+        recordIfOnlyBlock(first, firstEntry);
+        int lastEntry = firstEntry + blockCount - 1;
+        return !isInOneBlock() && lastEntry < first.getEntryCount() && first.isContinued(lastEntry, key);
     }
 
-    /** Returns the rows in newSlice. The caller expects to take at most newRowLimit of them, which bounds the plan. */
+    /** @param foundEntry the result of a search for one of the partition's rows */
+    private void recordIfOnlyBlock(BlockIndex found, int foundEntry) {
+        PartitionLocation target = getLocation();
+        if (!target.spansSegments
+                && !found.isContinued(foundEntry, key)
+                && (foundEntry == 0 || !found.isContinued(foundEntry - 1, key))) {
+            target.onlyEntry = foundEntry;
+            target.onlyBlockOffset = found.getBlockOffset(foundEntry);
+            target.onlyBlockLength = found.getBlockLength(foundEntry);
+        }
+    }
+
+    /** Returns the rows in newSlice, and ends the previous iteration. The caller expects to take at most newRowLimit of them, which bounds the plan. */
     public RowIterator openSlice(RowSlice newSlice, boolean newIsReversed, int newRowLimit) {
         slice = newSlice;
         isReversed = newIsReversed;
         rowLimit = newRowLimit;
-        return new SliceIterator(this, slice, isReversed);
+        return iterator.reset(slice, isReversed);
     }
 
     @Override
     public boolean seekChunk(byte[] rowKey, int columnId, RowCursor target) {
-        if (!seekSegment(rowKey, columnId)) {
-            return false;
+        if (!isInOneBlock()) {
+            BlockIndex found = seekSegment(rowKey, columnId);
+            if (found == null) {
+                return false;
+            }
+            entry = found.findCeiling(key, rowKey, columnId);
+            recordIfOnlyBlock(found, entry);
         }
-        entry = index.findCeiling(key, rowKey, columnId);
         return loadChunk(target);
     }
 
-    private boolean seekSegment(byte[] rowKey, int columnId) {
-        BlockIndex root = source.file().getRoot();
-        boolean spansSegments = root.isContinued(segment, key) || (segment > 0 && root.isContinued(segment - 1, key));
-        return !spansSegments || moveToSegment(root.findCeiling(key, rowKey, columnId));
+    private @Nullable BlockIndex seekSegment(byte[] rowKey, int columnId) {
+        PartitionLocation known = getLocation();
+        return moveToSegment(
+                known.spansSegments ? known.source.file().getRoot().findCeiling(key, rowKey, columnId) : known.segment);
     }
 
     @Override
     public boolean nextChunk(RowCursor target) {
         if (hasRemainingRows) {
             section.openRemainingRows(
-                    target, slice, Math.max(MIN_FURTHER_ROW_COUNT, rowLimit), source.getDiscardedHlcTime(key));
+                    target,
+                    slice,
+                    Math.max(MIN_FURTHER_ROW_COUNT, rowLimit),
+                    getSource().getDiscardedHlcTime(key));
             hasRemainingRows = section.hasRemainingRows();
             return true;
         }
-        if (!index.isContinued(entry, key)) {
+        if (isInOneBlock() || !getIndex().isContinued(entry, key)) {
             return false;
         }
-        if (entry + 1 < index.getEntryCount()) {
+        if (entry + 1 < getIndex().getEntryCount()) {
             entry++;
-        } else if (moveToSegment(segment + 1)) {
+        } else if (moveToSegment(segment + 1) != null) {
             entry = 0;
         } else {
             return false;
@@ -193,13 +247,16 @@ public final class FilePartition implements RowChunks {
 
     @Override
     public boolean previousChunk(RowCursor target) {
-        if (entry > 0) {
-            return index.isContinued(--entry, key) && loadChunk(target);
-        }
-        if (segment == 0 || !source.file().getRoot().isContinued(segment - 1, key) || !moveToSegment(segment - 1)) {
+        if (isInOneBlock()) {
             return false;
         }
-        entry = index.getEntryCount() - 1;
+        if (entry > 0) {
+            return getIndex().isContinued(--entry, key) && loadChunk(target);
+        }
+        if (segment == getLocation().segment || moveToSegment(segment - 1) == null) {
+            return false;
+        }
+        entry = getIndex().getEntryCount() - 1;
         return loadChunk(target);
     }
 
@@ -210,20 +267,26 @@ public final class FilePartition implements RowChunks {
 
     @Override
     public long getMaxTimestamp() {
-        return source.file().getSummary().findMaxTimestamp(key.tableId());
+        return getSource().file().getSummary().findMaxTimestamp(key.tableId());
     }
 
-    private boolean moveToSegment(int newSegment) {
-        BlockIndex newIndex = newSegment == segment ? index : reader.readSegment(source, newSegment, true);
+    /** Returns the index of newSegment; or null, without moving, if the plan lacks it. */
+    private @Nullable BlockIndex moveToSegment(int newSegment) {
+        BlockIndex newIndex =
+                newSegment == segment && index != null ? index : reader.readSegment(getSource(), newSegment, true);
         if (newIndex != null) {
             index = newIndex;
             segment = newSegment;
         }
-        return newIndex != null;
+        return newIndex;
+    }
+
+    private BlockIndex getIndex() {
+        return Objects.requireNonNull(index, "no seek has succeeded");
     }
 
     /** Adds to plan the blocks behind the missing current one that the slice probably needs, to save a round. */
-    private void planReadAhead(ReadPlan plan) {
+    private void planReadAhead(ReadPlan plan, LiveFile source, BlockIndex index) {
         if (index.endsWithFragment(entry)) {
             // Only the merge knows which fragments of a large row it needs.
             plan.abandon();
@@ -254,9 +317,13 @@ public final class FilePartition implements RowChunks {
     private boolean loadChunk(RowCursor target) {
         target.reset(Bytes.EMPTY);
         hasRemainingRows = false;
-        ByteWriter content = reader.readData(source, segment, index, entry, entry);
+        ByteReader content = isInOneBlock()
+                ? reader.readLocatedBlock(getLocation())
+                : reader.readData(getSource(), segment, getIndex(), entry, entry);
         if (content == null) {
-            planReadAhead(Objects.requireNonNull(reader.getPlan()));
+            if (!isInOneBlock()) {
+                planReadAhead(Objects.requireNonNull(reader.getPlan()), getSource(), getIndex());
+            }
             return false;
         }
         for (section.reset(content); section.next(); ) {
@@ -269,7 +336,7 @@ public final class FilePartition implements RowChunks {
     }
 
     private void openRows(RowCursor target) {
-        long discardedHlcTime = source.getDiscardedHlcTime(key);
+        long discardedHlcTime = getSource().getDiscardedHlcTime(key);
         if (isReversed) {
             // The iteration ends at a row below the slice, and without one it would read the preceding block.
             section.openRows(target, new RowSlice(Bytes.EMPTY, slice.end()), Integer.MAX_VALUE, discardedHlcTime);

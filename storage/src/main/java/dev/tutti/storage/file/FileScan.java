@@ -1,6 +1,6 @@
 package dev.tutti.storage.file;
 
-import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RowCursor;
@@ -144,8 +144,10 @@ final class FileScan implements PartitionIterator {
             if (index != null) {
                 entry = findVisibleEntry(index, entry + 1, segmentLowerBound);
                 if (entry < index.getEntryCount()) {
-                    int lastEntry = reader.isBuffered(file, index, entry) ? entry : findReadAheadEnd(index);
-                    ByteWriter content = reader.readData(source, segment, index, entry, lastEntry);
+                    int lastEntry = reader.isBuffered(file, index.getBlockOffset(entry), index.getBlockLength(entry))
+                            ? entry
+                            : findReadAheadEnd(index);
+                    ByteReader content = reader.readData(source, segment, index, entry, lastEntry);
                     if (content != null) {
                         section.reset(content);
                     }

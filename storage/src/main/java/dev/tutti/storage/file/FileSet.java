@@ -1,11 +1,14 @@
 package dev.tutti.storage.file;
 
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.storage.rows.KeyPosition;
 import dev.tutti.storage.rows.KeySelection;
 import dev.tutti.storage.rows.KeySpan;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Live files, with their spans arranged in as few <i>layers</i> of disjoint spans as possible. A read or a scan then costs
@@ -15,8 +18,59 @@ public final class FileSet {
     /** One of the spans of source. */
     record Piece(LiveFile source, KeySpan span) {}
 
+    /** Disjoint pieces in order. A search reads their bounds from arrays, since each object would miss the processor's cache. */
+    static final class Layer {
+        private final List<Piece> pieces;
+        private final LiveFile[] sources;
+
+        /** Per piece, a table id and a token. */
+        private final long[] starts;
+
+        private final long[] ends;
+
+        private Layer(List<Piece> pieces) {
+            this.pieces = pieces;
+            sources = new LiveFile[pieces.size()];
+            starts = new long[2 * pieces.size()];
+            ends = new long[2 * pieces.size()];
+            for (int index = 0; index < sources.length; index++) {
+                Piece piece = pieces.get(index);
+                sources[index] = piece.source();
+                putBound(starts, index, piece.span().start());
+                putBound(ends, index, piece.span().end());
+            }
+        }
+
+        private static void putBound(long[] bounds, int index, KeyPosition position) {
+            bounds[2 * index] = position.tableId();
+            bounds[2 * index + 1] = position.token();
+        }
+
+        private static boolean isAtOrBelow(long[] bounds, int index, int tableId, long token) {
+            return bounds[2 * index] == tableId ? bounds[2 * index + 1] <= token : bounds[2 * index] < tableId;
+        }
+
+        List<Piece> getPieces() {
+            return pieces;
+        }
+
+        int findFirstEndingAfter(int tableId, long token) {
+            int low = 0;
+            int high = sources.length;
+            while (low < high) {
+                int middle = (low + high) >>> 1;
+                if (isAtOrBelow(ends, middle, tableId, token)) {
+                    low = middle + 1;
+                } else {
+                    high = middle;
+                }
+            }
+            return low;
+        }
+    }
+
     private final List<LiveFile> files;
-    private final List<List<Piece>> layers = new ArrayList<>();
+    private final Layer[] layers;
     private final long sizeBytes;
 
     public FileSet(List<LiveFile> files) {
@@ -26,10 +80,12 @@ public final class FileSet {
         var pieces = new ArrayList<Piece>();
         files.forEach(source -> source.getSpans().forEach(span -> pieces.add(new Piece(source, span))));
         pieces.sort(Comparator.comparing(piece -> piece.span().start()));
-        pieces.forEach(this::addPiece);
+        var piecesByLayer = new ArrayList<List<Piece>>();
+        pieces.forEach(piece -> addPiece(piece, piecesByLayer));
+        layers = piecesByLayer.stream().map(Layer::new).toArray(Layer[]::new);
     }
 
-    private void addPiece(Piece piece) {
+    private static void addPiece(Piece piece, List<List<Piece>> layers) {
         for (List<Piece> layer : layers) {
             if (!layer.getLast().span().overlaps(piece.span())) {
                 layer.add(piece);
@@ -49,7 +105,7 @@ public final class FileSet {
 
     /** Returns the greatest number of files whose spans hold one key. */
     public int getLayerCount() {
-        return layers.size();
+        return layers.length;
     }
 
     public long getMaxBlockBytes() {
@@ -61,8 +117,8 @@ public final class FileSet {
 
     /** Estimates the memory of a merge: a stored and a decompressed block per layer, and three entries for its output. */
     public long estimateMergeBytes(int minFragmentBytes, long maxEntryBytes) {
-        long blockBytes = layers.stream()
-                .mapToLong(layer -> layer.stream()
+        long blockBytes = Arrays.stream(layers)
+                .mapToLong(layer -> layer.pieces.stream()
                         .mapToLong(piece -> piece.source().file().getMaxBlockBytes())
                         .max()
                         .orElse(0))
@@ -72,28 +128,39 @@ public final class FileSet {
 
     /** Returns the files that may hold the partition. */
     public List<LiveFile> select(PartitionKey key) {
-        var selected = new ArrayList<LiveFile>(layers.size());
-        for (int layerIndex = 0; layerIndex < layers.size(); layerIndex++) {
-            List<Piece> layer = layers.get(layerIndex);
-            int index = findFirstEndingAfter(layer, key.tableId(), key.token());
-            if (index < layer.size() && layer.get(index).span().contains(key.tableId(), key.token())) {
-                LiveFile source = layer.get(index).source();
-                if (source.getRanges().get(source.file().getRange(key.token()))) {
-                    selected.add(source);
-                }
+        var selected = new ArrayList<LiveFile>(layers.length);
+        for (int layerIndex = 0; layerIndex < layers.length; layerIndex++) {
+            LiveFile source = findSource(layerIndex, key);
+            if (source != null) {
+                selected.add(source);
             }
         }
         return selected;
     }
 
+    /** Returns the file of one layer that may hold the partition. */
+    @Nullable
+    LiveFile findSource(int layerIndex, PartitionKey key) {
+        Layer layer = layers[layerIndex];
+        int index = layer.findFirstEndingAfter(key.tableId(), key.token());
+        if (index == layer.sources.length || !Layer.isAtOrBelow(layer.starts, index, key.tableId(), key.token())) {
+            return null;
+        }
+        LiveFile source = layer.sources[index];
+        return source.getRanges().get(source.file().getRange(key.token())) ? source : null;
+    }
+
     /** Returns the files that have a span that overlaps span. */
     public List<LiveFile> select(KeySpan span) {
         var selected = new ArrayList<LiveFile>();
-        for (List<Piece> layer : layers) {
-            int index = findFirstEndingAfter(
-                    layer, span.start().tableId(), span.start().token());
-            for (; index < layer.size() && layer.get(index).span().overlaps(span); index++) {
-                LiveFile source = layer.get(index).source();
+        for (Layer layer : layers) {
+            int index = layer.findFirstEndingAfter(
+                    span.start().tableId(), span.start().token());
+            for (;
+                    index < layer.sources.length
+                            && layer.pieces.get(index).span().overlaps(span);
+                    index++) {
+                LiveFile source = layer.sources[index];
                 if (source.getSpans().size() == 1 || !selected.contains(source)) {
                     selected.add(source);
                 }
@@ -111,28 +178,14 @@ public final class FileSet {
 
     /** Returns scans that may block, and that together return every selected partition. Does no I/O. */
     public List<LayerScan> openScans(KeySelection selection, int minFragmentBytes) {
-        var memory = new MergeMemory(minFragmentBytes, layers.size());
-        return layers.stream()
+        var memory = new MergeMemory(minFragmentBytes, layers.length);
+        return Arrays.stream(layers)
                 .map(layer -> new LayerScan(layer, selection, new BlockReader(null, memory), false))
                 .toList();
     }
 
     /** Returns a short scan of one layer, which is valid until opener is used again. */
     public LayerScan openShortScan(int layerIndex, KeySelection selection, FilePartition.Opener opener) {
-        return new LayerScan(layers.get(layerIndex), selection, opener.getReader(), true);
-    }
-
-    static int findFirstEndingAfter(List<Piece> layer, int tableId, long token) {
-        int low = 0;
-        int high = layer.size();
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (layer.get(middle).span().end().compareTo(tableId, token) <= 0) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        return low;
+        return new LayerScan(layers[layerIndex], selection, opener.getReader(), true);
     }
 }

@@ -133,6 +133,11 @@ final class FullKeyIndex extends BlockIndex {
     }
 
     @Override
+    long getTokenBound(int entry) {
+        return getToken(entry);
+    }
+
+    @Override
     long getMaxHlcTime(int entry) {
         return Bytes.getLong(content, getEntryStart(entry) + MAX_HLC_TIME);
     }

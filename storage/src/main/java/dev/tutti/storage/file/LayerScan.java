@@ -21,14 +21,13 @@ public final class LayerScan implements PartitionIterator {
     private @Nullable FileScan scan;
 
     /** @param cachesIndexes false for long scans, which would evict the segment indexes that reads need */
-    LayerScan(List<FileSet.Piece> pieces, KeySelection selection, BlockReader reader, boolean cachesIndexes) {
-        this.pieces = pieces;
+    LayerScan(FileSet.Layer layer, KeySelection selection, BlockReader reader, boolean cachesIndexes) {
+        pieces = layer.getPieces();
         this.selection = selection;
         this.reader = reader;
         this.cachesIndexes = cachesIndexes;
         PartitionKey first = selection.findCeiling(0, Long.MIN_VALUE);
-        nextIndex =
-                first == null ? pieces.size() : FileSet.findFirstEndingAfter(pieces, first.tableId(), first.token());
+        nextIndex = first == null ? pieces.size() : layer.findFirstEndingAfter(first.tableId(), first.token());
     }
 
     @Override

@@ -45,8 +45,9 @@ public final class LiveFile {
         this.file = file;
         this.runId = runId;
         this.ownedRanges = ownedRanges;
-        this.discards = discards;
-        this.damagedBlocks = damagedBlocks;
+        // Every read tests these lists, and the one empty list is always in the processor's cache.
+        this.discards = discards.isEmpty() ? List.of() : discards;
+        this.damagedBlocks = damagedBlocks.isEmpty() ? List.of() : damagedBlocks;
         double bytes = 0;
         // A file without spans is deleted, so no estimate decides this.
         var visibleIndexes = new BitSet();

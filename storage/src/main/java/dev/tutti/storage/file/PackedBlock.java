@@ -78,6 +78,11 @@ final class PackedBlock {
         input.skip(findTemplate(templateCount) - templatesOffset);
     }
 
+    /** Releases the block. */
+    void clear() {
+        input.reset(Bytes.EMPTY, 0, 0);
+    }
+
     private int findTemplate(int index) {
         int endField = templatesOffset - (templateCount - index + 1) * Short.BYTES;
         return index == 0

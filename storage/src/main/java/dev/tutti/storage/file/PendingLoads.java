@@ -20,6 +20,7 @@ public final class PendingLoads {
     private final StoredBlockCache cache;
     private final BlockBuffer.Pool buffers = new BlockBuffer.Pool();
     private final Map<BlockAddress, Load> loadsByBlock = new HashMap<>();
+    private final List<Load> newLoads = new ArrayList<>();
 
     public PendingLoads(BlockLoader loader, StoredBlockCache cache) {
         this.cache = cache;
@@ -28,27 +29,40 @@ public final class PendingLoads {
 
     /** Calls listener once per block, in any order and never within this call. The files must stay open until then. */
     public void loadBlocks(List<BlockAddress> blocks, Listener listener) {
-        var newLoads = new ArrayList<Load>(blocks.size());
-        for (BlockAddress block : blocks) {
-            Load load = loadsByBlock.computeIfAbsent(block, Load::new);
-            if (load.listeners.isEmpty()) {
+        for (int index = 0; index < blocks.size(); index++) {
+            var load = new Load(blocks.get(index), listener);
+            Load running = loadsByBlock.putIfAbsent(load.block, load);
+            if (running == null) {
                 newLoads.add(load);
+            } else {
+                load.buffer.release();
+                running.addListener(listener);
             }
-            load.listeners.add(listener);
         }
         if (!newLoads.isEmpty()) {
-            loader.loadBlocks(newLoads);
+            List<Load> batch = newLoads.size() == 1 ? List.of(newLoads.getFirst()) : List.copyOf(newLoads);
+            newLoads.clear();
+            loader.loadBlocks(batch);
         }
     }
 
     private final class Load implements BlockLoader.Read {
         private final BlockAddress block;
         private final BlockBuffer buffer;
-        private final List<Listener> listeners = new ArrayList<>(1);
+        private final Listener firstListener;
+        private @Nullable List<Listener> furtherListeners;
 
-        Load(BlockAddress block) {
+        Load(BlockAddress block, Listener firstListener) {
             this.block = block;
+            this.firstListener = firstListener;
             buffer = buffers.acquireBuffer(block.length());
+        }
+
+        void addListener(Listener listener) {
+            if (furtherListeners == null) {
+                furtherListeners = new ArrayList<>();
+            }
+            furtherListeners.add(listener);
         }
 
         @Override
@@ -77,8 +91,9 @@ public final class PendingLoads {
             if (failure == null) {
                 cache.offerLoadedBlock(block.file().getId(), block.offset(), buffer.getArray(), block.length());
             }
-            for (int index = 0; index < listeners.size(); index++) {
-                listeners.get(index).onLoaded(block, failure == null ? buffer.retain() : null);
+            firstListener.onLoaded(block, failure == null ? buffer.retain() : null);
+            for (int index = 0; furtherListeners != null && index < furtherListeners.size(); index++) {
+                furtherListeners.get(index).onLoaded(block, failure == null ? buffer.retain() : null);
             }
             buffer.release();
         }

@@ -1,10 +1,10 @@
 package dev.tutti.storage.file;
 
+import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +16,7 @@ public final class ReadPlan {
     private final BlockCache cache;
     private final StoredBlockCache storedBlocks;
     private final List<BlockAddress> missingBlocks = new ArrayList<>();
-    private Map<BlockAddress, BlockBuffer> loadedBlocks = Map.of();
+    private @Nullable LoadedBlocks loadedBlocks;
     private long remainingBytes;
     private boolean isScan;
     private boolean isComplete;
@@ -33,7 +33,7 @@ public final class ReadPlan {
      * @param newLoadedBlocks the stored bytes of the blocks that the read's earlier attempts lacked
      * @param maxMissingBytes the attempt is abandoned if it lacks more
      */
-    public void begin(Map<BlockAddress, BlockBuffer> newLoadedBlocks, long maxMissingBytes) {
+    public void begin(@Nullable LoadedBlocks newLoadedBlocks, long maxMissingBytes) {
         loadedBlocks = newLoadedBlocks;
         remainingBytes = maxMissingBytes;
         missingBlocks.clear();
@@ -47,7 +47,7 @@ public final class ReadPlan {
      * each. It adds nothing to the cache of stored blocks.
      */
     public void beginScan() {
-        begin(Map.of(), 0);
+        begin(null, 0);
         isScan = true;
     }
 
@@ -70,41 +70,52 @@ public final class ReadPlan {
         return missingBlocks;
     }
 
-    /** Fills target with the stored bytes at offset if they are in memory; otherwise plans them, and returns false. */
+    /** Returns an array that starts with a block that an earlier attempt lacked, and that is valid during this attempt. */
+    byte @Nullable [] findLoadedBlock(SortedFile file, long offset, int length) {
+        return loadedBlocks == null ? null : loadedBlocks.findBlock(file, offset, length);
+    }
+
+    /** Fills target with the stored bytes at offset if a cache has them; otherwise plans them, and returns false. */
     boolean tryRead(SortedFile file, long offset, ByteWriter target) throws IOException {
         int length = target.length();
-        if (!isComplete || !loadedBlocks.isEmpty()) {
-            var block = new BlockAddress(file, offset, length);
-            BlockBuffer loaded = loadedBlocks.get(block);
-            if (loaded != null) {
-                System.arraycopy(loaded.getArray(), 0, target.array(), 0, length);
-                return true;
-            }
-            if (missingBlocks.contains(block)) {
-                return false;
-            }
+        if (isPlanned(file, offset, length)) {
+            return false;
         }
-        if (!isScan && storedBlocks.copyBlock(file.getId(), offset, target.array(), length, loadedBlocks.isEmpty())) {
+        if (!isScan && storedBlocks.copyBlock(file.getId(), offset, target.array(), length, loadedBlocks == null)) {
             return true;
         }
         boolean isRead = file.getHandle().tryRead(offset, target.array(), 0, length);
         if (!isRead) {
-            addBlock(new BlockAddress(file, offset, length));
+            addMissingBlock(new BlockAddress(file, offset, length));
         } else if (!isScan) {
             storedBlocks.addResidentBlock(file.getId(), offset, target.array(), length);
         }
         return isRead;
     }
 
+    /** Plans a block that the merge has not reached yet, unless the read or the block cache has it. */
     void addBlock(BlockAddress block) {
-        if (!loadedBlocks.containsKey(block)
-                && !missingBlocks.contains(block)
+        if (findLoadedBlock(block.file(), block.offset(), block.length()) == null
+                && !isPlanned(block.file(), block.offset(), block.length())
                 && (isScan || !storedBlocks.containsBlock(block))) {
-            missingBlocks.add(block);
-            remainingBytes -= block.length();
-            isComplete = false;
-            isAbandoned |= remainingBytes < 0;
+            addMissingBlock(block);
         }
+    }
+
+    private boolean isPlanned(SortedFile file, long offset, int length) {
+        for (int index = 0; index < missingBlocks.size(); index++) {
+            if (missingBlocks.get(index).isAt(file, offset, length)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void addMissingBlock(BlockAddress block) {
+        missingBlocks.add(block);
+        remainingBytes -= block.length();
+        isComplete = false;
+        isAbandoned |= remainingBytes < 0;
     }
 
     @Nullable
@@ -113,8 +124,8 @@ public final class ReadPlan {
     }
 
     /** Only a read's first attempt counts, or a second one would make a block look as if two reads had needed it. */
-    void offerContent(SortedFile file, long offset, ByteWriter content) {
-        if (loadedBlocks.isEmpty()) {
+    void offerContent(SortedFile file, long offset, ByteReader content) {
+        if (loadedBlocks == null) {
             cache.offer(file.getId(), offset, content);
         }
     }

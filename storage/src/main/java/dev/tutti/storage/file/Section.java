@@ -10,7 +10,6 @@ import dev.tutti.storage.rows.AtomFilter;
 import dev.tutti.storage.rows.KeySelection;
 import dev.tutti.storage.rows.SliceIterator;
 import java.util.Arrays;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,8 +20,8 @@ final class Section {
     private final ByteReader input = new ByteReader();
     private final ByteWriter decodedRows;
 
-    /** Null while the block is plain. */
-    private @Nullable PackedBlock packed;
+    private final PackedBlock packed = new PackedBlock();
+    private boolean isPacked;
 
     /** The current section's key, once it has been needed. */
     private @Nullable PartitionKey key;
@@ -54,27 +53,35 @@ final class Section {
         Bytes.putInt(block.array(), rowsOffset - Integer.BYTES, rowsLength);
     }
 
+    void reset(ByteReader block) {
+        reset(block.array(), block.position(), block.remaining());
+    }
+
+    /** Releases the block. */
+    void clear() {
+        reset(Bytes.EMPTY, 0, 0);
+        packed.clear();
+    }
+
     void reset(ByteWriter block) {
         reset(block.array(), 0, block.length());
     }
 
     void reset(byte[] array, int offset, int length) {
         input.reset(array, offset, length);
-        if (ContentMarker.isPresent(array, offset, length)) {
-            packed = packed == null ? new PackedBlock() : packed;
+        isPacked = ContentMarker.isPresent(array, offset, length);
+        if (isPacked) {
             packed.reset(array, offset, length);
-        } else {
-            packed = null;
         }
     }
 
     boolean isPacked() {
-        return packed != null;
+        return isPacked;
     }
 
     boolean next() {
         key = null;
-        if (packed != null) {
+        if (isPacked) {
             return packed.nextSection();
         }
         if (!input.hasRemaining()) {
@@ -91,7 +98,7 @@ final class Section {
 
     boolean hasKey(PartitionKey other) {
         byte[] bytes = other.bytes();
-        if (packed != null) {
+        if (isPacked) {
             return packed.hasKey(other);
         }
         return token == other.token()
@@ -100,14 +107,14 @@ final class Section {
     }
 
     boolean hasSelectedToken(KeySelection selection) {
-        return packed == null
+        return !isPacked
                 ? selection.includesToken(tableId, token)
                 : selection.includesToken(packed.getTableId(), getKey().token());
     }
 
     PartitionKey getKey() {
         if (key == null) {
-            key = packed == null
+            key = !isPacked
                     ? new PartitionKey(
                             tableId, token, Arrays.copyOfRange(input.array(), keyOffset, keyOffset + keyLength))
                     : packed.copyKey();
@@ -125,7 +132,7 @@ final class Section {
      * #openRemainingRows} those that follow maxRowCount others, or the first row above slice.
      */
     void openRows(RowCursor target, RowSlice slice, int maxRowCount, long discardedHlcTime) {
-        if (packed == null) {
+        if (!isPacked) {
             target.reset(input.array(), rowsOffset, rowsLength);
             filterRows(target, discardedHlcTime);
         } else {
@@ -136,11 +143,11 @@ final class Section {
 
     /** Valid after {@link #openRows}. */
     boolean hasRemainingRows() {
-        return packed != null && packed.hasRemainingRows();
+        return isPacked && packed.hasRemainingRows();
     }
 
     void openRemainingRows(RowCursor target, RowSlice slice, int maxRowCount, long discardedHlcTime) {
-        Objects.requireNonNull(packed).decodeRows(slice, maxRowCount, decodedRows.clear());
+        packed.decodeRows(slice, maxRowCount, decodedRows.clear());
         filterRows(target.reset(decodedRows.array(), 0, decodedRows.length()), discardedHlcTime);
     }
 

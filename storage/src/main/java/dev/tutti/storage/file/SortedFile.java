@@ -44,6 +44,9 @@ public final class SortedFile {
     private final LargePartitionFinder largePartitions;
     private final AtomicReferenceArray<@Nullable BlockIndex> segments;
 
+    /** The views and pins that keep this file open. Confined to the loop. */
+    private int userCount;
+
     private SortedFile(FileStore store, long id, long sizeBytes, long version1Id, FileHandle handle)
             throws IOException {
         this.store = store;
@@ -225,6 +228,12 @@ public final class SortedFile {
     /** Returns the heap that this file takes for its root, and for the references to its cached segments. */
     int getRootIndexBytes() {
         return root.getSizeBytes() + Integer.BYTES * segments.length();
+    }
+
+    /** Adds delta to the catalog's count of this file's users, and returns the sum. Call it on the loop. */
+    public int addUsers(int delta) {
+        userCount += delta;
+        return userCount;
     }
 
     /** Blocks. No read may be running. */

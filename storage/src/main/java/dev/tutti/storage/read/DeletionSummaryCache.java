@@ -59,6 +59,9 @@ final class DeletionSummaryCache {
 
     @Nullable
     DeletionSummary find(ReadCommand command) {
+        if (summariesByKey.isEmpty()) {
+            return null;
+        }
         for (DeletionSummary summary : getSummaries(command.key())) {
             DeletionSummary adapted = summary.adaptTo(command);
             if (adapted != null) {

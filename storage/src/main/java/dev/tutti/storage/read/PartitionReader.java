@@ -10,8 +10,8 @@ import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.RowKeys;
 import dev.tutti.core.data.RowSlice;
 import dev.tutti.storage.file.FilePartition;
-import dev.tutti.storage.file.LiveFile;
 import dev.tutti.storage.file.MergeMemory;
+import dev.tutti.storage.file.PartitionLocation;
 import dev.tutti.storage.file.ReadPlan;
 import dev.tutti.storage.read.DeletionSummary.OmittedRanges;
 import dev.tutti.storage.read.DeletionSummary.OmittedRows;
@@ -55,13 +55,13 @@ final class PartitionReader {
     private final ByteWriter lastOmittedKey = new ByteWriter();
     private final ByteWriter wholePartition = new ByteWriter();
     private List<RowChunks> memtablePartitions = List.of();
-    private int[] segments = new int[0];
+    private int usedOpenerCount;
     private boolean hasTriedWholePartition;
     private boolean hasWholePartition;
     private boolean hasBegunSlices;
     private boolean hasSummarizedSources;
     private @Nullable DeletionSummary newSummary;
-    private @Nullable List<LiveFile> matchingFiles;
+
     private int mergedRowCount;
 
     /** @param plan null off the loop, where reads may block */
@@ -74,25 +74,24 @@ final class PartitionReader {
 
     /**
      * @param skipsWholePartition whether to read only the command's slices, without trying to load all rows for the cache
-     * @param summary applies to command, and describes the same state as memtables and files
+     * @param summary applies to command, and describes the same state as memtables and locations
      * @return null if the plan is incomplete
      */
     @Nullable
     ReadResult read(
             ReadCommand command,
             List<RowChunks> memtables,
-            List<LiveFile> files,
+            PartitionLocation[] locations,
             boolean skipsWholePartition,
             @Nullable DeletionSummary summary) {
         newSummary = null;
         hasBegunSlices = false;
         hasSummarizedSources = false;
         mergedRowCount = 0;
-        boolean hasSearchedAllFiles = false;
+
         try {
             memtablePartitions = memtables;
-            openFiles(command.key(), files);
-            hasSearchedAllFiles = isComplete();
+            openFiles(command.key(), locations);
             memory.reset(filePartitions.size());
             hasTriedWholePartition = !skipsWholePartition;
             hasWholePartition = hasTriedWholePartition && loadWholePartition();
@@ -102,7 +101,9 @@ final class PartitionReader {
             ReadResult result = readSlices(command, summary);
             return isComplete() ? result : null;
         } finally {
-            matchingFiles = hasSearchedAllFiles && !isComplete() ? listOpenFiles() : null;
+            while (usedOpenerCount > 0) {
+                openers.get(--usedOpenerCount).closePartition();
+            }
             memtablePartitions = List.of();
             filePartitions.clear();
             memory.reset(0);
@@ -111,21 +112,9 @@ final class PartitionReader {
         }
     }
 
-    private List<LiveFile> listOpenFiles() {
-        var files = new ArrayList<LiveFile>(filePartitions.size());
-        for (int index = 0; index < filePartitions.size(); index++) {
-            files.add(filePartitions.get(index).getSource());
-        }
-        return files;
-    }
-
-    /**
-     * Returns the files whose filters admitted the partition of the last read, whose plan was incomplete. Returns null if
-     * that read lacked an index.
-     */
-    @Nullable
-    List<LiveFile> getMatchingFiles() {
-        return matchingFiles;
+    /** Returns whether {@link #fillCache} would store anything. */
+    boolean hasCacheUpdate() {
+        return hasTriedWholePartition || newSummary != null;
     }
 
     /** Stores what the last read learned about its partition, which must not have changed since. */
@@ -179,33 +168,22 @@ final class PartitionReader {
         return bufferBytes;
     }
 
-    private void openFiles(PartitionKey key, List<LiveFile> files) {
-        if (files.isEmpty()) {
-            return;
-        }
-        segments = segments.length < files.size() ? new int[files.size()] : segments;
-        for (int index = 0; index < files.size(); index++) {
-            segments[index] = getNextOpener().findSegment(files.get(index), key);
-        }
-        getNextOpener().prefetchFilters(files, segments, key);
-        for (int index = 0; index < files.size(); index++) {
-            FilePartition partition = getNextOpener().open(files.get(index), key, segments[index]);
+    private void openFiles(PartitionKey key, PartitionLocation[] locations) {
+        for (PartitionLocation location : locations) {
+            if (openers.size() == filePartitions.size()) {
+                openers.add(new FilePartition.Opener(plan, memory));
+            }
+            usedOpenerCount = filePartitions.size() + 1;
+            FilePartition partition = openers.get(filePartitions.size()).open(location, key);
             if (partition != null) {
                 filePartitions.add(partition);
             }
         }
     }
 
-    private FilePartition.Opener getNextOpener() {
-        if (openers.size() == filePartitions.size()) {
-            openers.add(new FilePartition.Opener(plan, memory));
-        }
-        return openers.get(filePartitions.size());
-    }
-
     private boolean loadWholePartition() {
-        for (FilePartition partition : filePartitions) {
-            if (partition.spansMoreThan(ReadLimits.MAX_WHOLE_PARTITION_BLOCK_COUNT)) {
+        for (int index = 0; index < filePartitions.size(); index++) {
+            if (filePartitions.get(index).spansMoreThan(ReadLimits.MAX_WHOLE_PARTITION_BLOCK_COUNT)) {
                 return false;
             }
         }
@@ -353,12 +331,14 @@ final class PartitionReader {
     private @Nullable OmittedRows addRegularRows(ReadCommand command, OmittedRows known) {
         boolean isReversed = command.isReversed();
         OmittedRows leadingRows = null;
-        boolean isFirstSlice = true;
-        for (RowSlice slice : isReversed ? command.slices().reversed() : command.slices()) {
+        List<RowSlice> slices = command.slices();
+        for (int index = 0; index < slices.size(); index++) {
+            RowSlice slice = slices.get(isReversed ? slices.size() - 1 - index : index);
+            boolean isFirstSlice = index == 0;
             boolean skipsKnown = (isFirstSlice || known.hash() == 0) && known.maySkip(slice, isReversed);
             beginMerge(skipsKnown ? known.skip(slice, isReversed) : slice, isReversed, command.liveRowLimit());
             if (isFirstSlice) {
-                isFirstSlice = false;
+
                 leadingRows = addLeadingRows(command, skipsKnown ? known : new OmittedRows(slice, 0));
             }
             while (!builder.isFull() && nextRow()) {
@@ -424,12 +404,13 @@ final class PartitionReader {
         if (slice.isEmpty() || !countMergedRows(0)) {
             return;
         }
-        for (RowChunks partition : memtablePartitions) {
-            rows.addSource(new SliceIterator(partition, slice, isReversed));
+        for (int index = 0; index < memtablePartitions.size(); index++) {
+            rows.addSource(new SliceIterator(memtablePartitions.get(index), slice, isReversed));
         }
         boolean isHeader = slice.equals(SliceIterator.HEADER);
         boolean isSingleRow = slice.isSingleRow();
-        for (FilePartition partition : filePartitions) {
+        for (int index = 0; index < filePartitions.size(); index++) {
+            FilePartition partition = filePartitions.get(index);
             if (isHeader ? partition.mightHaveHeader() : !isSingleRow || partition.mightHaveRow(slice.start())) {
                 rows.addSource(partition.openSlice(slice, isReversed, rowLimit));
             }

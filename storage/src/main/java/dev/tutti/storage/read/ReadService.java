@@ -22,16 +22,16 @@ import dev.tutti.storage.file.BlockCache;
 import dev.tutti.storage.file.DamagedBlockException;
 import dev.tutti.storage.file.FileStore;
 import dev.tutti.storage.file.LiveFile;
+import dev.tutti.storage.file.LoadedBlocks;
+import dev.tutti.storage.file.PartitionLocation;
+import dev.tutti.storage.file.PartitionLocator;
 import dev.tutti.storage.file.PendingLoads;
 import dev.tutti.storage.file.ReadPlan;
 import dev.tutti.storage.file.StoredBlockCache;
-import dev.tutti.storage.memtable.Memtable;
 import dev.tutti.storage.rows.RowChunks;
 import dev.tutti.storage.task.StorageTasks;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -60,6 +60,7 @@ public final class ReadService {
     private final BlockCache blockCache;
     private final StoredBlockCache storedBlocks;
     private final ReadPlan plan;
+    private final PartitionLocator locator = new PartitionLocator();
     private final PendingLoads loads;
     private final ReadThreads threads;
     private final ReadLimits limits;
@@ -175,16 +176,13 @@ public final class ReadService {
                 isKnownWide || !cache.admitMiss(key, view.files().getSizeBytes());
         PartitionReader reader = loopReader;
         ReadResult result;
-        plan.begin(Map.of(), computeLoadLimitBytes(0));
+        boolean usesFiles = cached == null;
+        List<RowChunks> memtables = cached == null ? snapshotMemtables(view, key) : List.of(cached.openChunks());
+        PartitionLocation[] locations =
+                usesFiles ? locator.locatePartition(view.files(), key) : PartitionLocator.NO_LOCATIONS;
+        plan.begin(null, computeLoadLimitBytes(0));
         try {
-            result = cached == null
-                    ? reader.read(
-                            command,
-                            snapshotMemtables(view, key),
-                            view.files().select(key),
-                            skipsWholePartition,
-                            summary)
-                    : reader.read(command, List.of(cached.openChunks()), List.of(), true, summary);
+            result = reader.read(command, memtables, locations, skipsWholePartition, summary);
         } catch (DamagedBlockException e) {
             failRead(e, callback);
             return;
@@ -193,10 +191,13 @@ public final class ReadService {
         }
         if (result == null) {
             if (checkDiskCapacity(callback)) {
-                // Each search of a filter misses the processor's cache, so later attempts skip the excluded files.
-                List<LiveFile> matchingFiles = cached == null ? reader.getMatchingFiles() : null;
-                List<LiveFile> files = matchingFiles == null ? view.files().select(key) : matchingFiles;
-                new WaitingRead(command, files, skipsWholePartition, summary, callback)
+                new WaitingRead(
+                                command,
+                                usesFiles ? memtables : snapshotMemtables(view, key),
+                                usesFiles ? locations : locator.locatePartition(view.files(), key),
+                                skipsWholePartition,
+                                summary,
+                                callback)
                         .start(reader.wasPassingDeletions());
             }
             return;
@@ -210,7 +211,8 @@ public final class ReadService {
         if (dueEntry != null) {
             loadWidePartition(key, dueEntry);
         }
-        fillCache(reader, key);
+        resizeCache();
+        reader.fillCache(cache, key);
         callback.onResult(result);
     }
 
@@ -255,11 +257,6 @@ public final class ReadService {
                 });
     }
 
-    private void fillCache(PartitionReader reader, PartitionKey key) {
-        resizeCache();
-        reader.fillCache(cache, key);
-    }
-
     public void resizeCache() {
         cache.resize(tasks.getLoop().getMemory().getOverdraftShareBytes()
                 + store.getCachedIndexBytes()
@@ -268,14 +265,15 @@ public final class ReadService {
     }
 
     private static List<RowChunks> snapshotMemtables(View view, PartitionKey key) {
-        var snapshots = new ArrayList<RowChunks>(view.memtables().size());
-        for (Memtable memtable : view.memtables()) {
-            RowChunks snapshot = memtable.openSnapshot(key);
+        List<RowChunks> snapshots = null;
+        for (int index = 0; index < view.memtables().size(); index++) {
+            RowChunks snapshot = view.memtables().get(index).openSnapshot(key);
             if (snapshot != null) {
+                snapshots = snapshots == null ? new ArrayList<>(view.memtables().size()) : snapshots;
                 snapshots.add(snapshot);
             }
         }
-        return snapshots;
+        return snapshots == null ? List.of() : snapshots;
     }
 
     /** A read that its first attempt did not finish. Every further one merges the sources as they were at that time. */
@@ -286,8 +284,8 @@ public final class ReadService {
         private final View view = catalog.getView();
         private final Object memtableVersion;
         private final List<RowChunks> memtables;
-        private final List<LiveFile> files;
-        private final Map<BlockAddress, BlockBuffer> loadedBlocks = new HashMap<>(4);
+        private final PartitionLocation[] locations;
+        private @Nullable LoadedBlocks loadedBlocks;
         private @Nullable DeletionSummary summary;
         private boolean isSearch;
         private int roundCount;
@@ -298,7 +296,8 @@ public final class ReadService {
 
         WaitingRead(
                 ReadCommand command,
-                List<LiveFile> files,
+                List<RowChunks> memtables,
+                PartitionLocation[] locations,
                 boolean skipsWholePartition,
                 @Nullable DeletionSummary summary,
                 ReadCallback callback) {
@@ -307,8 +306,12 @@ public final class ReadService {
             this.summary = summary;
             this.callback = callback;
             memtableVersion = getMemtableVersion();
-            memtables = snapshotMemtables(view, command.key());
-            this.files = beginWaiting(files);
+            this.memtables = memtables;
+            this.locations = locations;
+            pendingDiskReadCount++;
+            for (PartitionLocation location : locations) {
+                catalog.pin(location.getSource());
+            }
             diskReadCount++;
         }
 
@@ -340,14 +343,15 @@ public final class ReadService {
                 mergeOnThread();
                 return;
             }
-            for (BlockAddress block : plan.getMissingBlocks()) {
-                heldBytes += block.length();
-                loadedBlockBytes += block.length();
-                pendingBlockCount++;
+            List<BlockAddress> blocks = plan.getMissingBlocks();
+            for (int index = 0; index < blocks.size(); index++) {
+                heldBytes += blocks.get(index).length();
+                loadedBlockBytes += blocks.get(index).length();
             }
+            pendingBlockCount = blocks.size();
             loadingReadCount++;
             loadStartNanos = tasks.getLoop().getClock().getMonotonicNanos();
-            loads.loadBlocks(plan.getMissingBlocks(), this);
+            loads.loadBlocks(blocks, this);
         }
 
         @Override
@@ -355,7 +359,7 @@ public final class ReadService {
             if (buffer == null) {
                 hasFailedLoad = true;
             } else {
-                loadedBlocks.put(block, buffer);
+                loadedBlocks = new LoadedBlocks(block, buffer, loadedBlocks);
             }
             if (--pendingBlockCount > 0) {
                 return;
@@ -399,12 +403,14 @@ public final class ReadService {
         }
 
         private @Nullable ReadResult merge(PartitionReader reader) {
-            return reader.read(command, memtables, files, skipsWholePartition, summary);
+            return reader.read(command, memtables, locations, skipsWholePartition, summary);
         }
 
         private void releaseBlocks() {
-            loadedBlocks.forEach((_, buffer) -> buffer.release());
-            loadedBlocks.clear();
+            if (loadedBlocks != null) {
+                loadedBlocks.releaseBuffers();
+                loadedBlocks = null;
+            }
             loadedBlockBytes -= heldBytes;
             heldBytes = 0;
         }
@@ -417,10 +423,17 @@ public final class ReadService {
             if (isSearch) {
                 cache.getSummaries().finishSearch(command.key(), failure == null ? reader.takeSummary() : null);
             }
-            if (failure == null && catalog.isCurrent(view) && memtableVersion.equals(getMemtableVersion())) {
-                fillCache(reader, command.key());
+            resizeCache();
+            if (failure == null
+                    && reader.hasCacheUpdate()
+                    && catalog.isCurrent(view)
+                    && memtableVersion.equals(getMemtableVersion())) {
+                reader.fillCache(cache, command.key());
             }
-            endWaiting(files);
+            pendingDiskReadCount--;
+            for (PartitionLocation location : locations) {
+                catalog.unpin(location.getSource());
+            }
             reportOutcome(result, failure, callback);
         }
     }

@@ -26,6 +26,9 @@ public final class MergedRows implements RowIterator, FragmentSource {
     private RowCursor[] sourceRows = new RowCursor[INITIAL_CAPACITY];
     private int sourceCount;
 
+    /** Includes the exhausted sources, which follow the others. */
+    private int addedCount;
+
     /** The sources below this index supplied the current row, or have not been moved yet. */
     private int consumedCount;
 
@@ -75,8 +78,11 @@ public final class MergedRows implements RowIterator, FragmentSource {
     /** Starts a merge; add all sources before the first row. */
     public void begin(boolean isReversed) {
         direction = isReversed ? -1 : 1;
-        Arrays.fill(sources, null);
-        Arrays.fill(sourceRows, null);
+        for (int index = 0; index < addedCount; index++) {
+            sources[index] = null;
+            sourceRows[index] = null;
+        }
+        addedCount = 0;
         sourceCount = 0;
         consumedCount = 0;
         isFragmented = false;
@@ -90,6 +96,7 @@ public final class MergedRows implements RowIterator, FragmentSource {
             sourceRows = Arrays.copyOf(sourceRows, 2 * sourceCount);
         }
         sources[sourceCount++] = source;
+        addedCount = sourceCount;
         consumedCount = sourceCount;
     }
 

@@ -17,10 +17,10 @@ public final class SliceIterator implements RowIterator {
     private final RowCursor row = new RowCursor();
     private final RowChunks chunks;
     private RowSlice slice;
-    private final boolean isReversed;
+    private boolean isReversed;
 
     /** Where the current chunk's unvisited rows start, in a reversed iteration. */
-    private final IntArrayList rowOffsets;
+    private @Nullable IntArrayList rowOffsets;
 
     private int chunkEndOffset;
     private boolean isPositioned;
@@ -34,7 +34,21 @@ public final class SliceIterator implements RowIterator {
         this.chunks = chunks;
         this.slice = slice;
         this.isReversed = isReversed;
-        rowOffsets = new IntArrayList();
+    }
+
+    /** Starts another iteration over the same source, and releases the current chunk. */
+    public SliceIterator reset(RowSlice newSlice, boolean newIsReversed) {
+        slice = newSlice;
+        isReversed = newIsReversed;
+        row.reset(Bytes.EMPTY);
+        if (rowOffsets != null) {
+            rowOffsets.clear();
+        }
+        isPositioned = false;
+        isPastStart = false;
+        startColumnId = 0;
+        fragments = null;
+        return this;
     }
 
     @Override
@@ -66,6 +80,9 @@ public final class SliceIterator implements RowIterator {
             return true;
         }
         fragments = null;
+        if (rowOffsets == null) {
+            rowOffsets = new IntArrayList();
+        }
         while (rowOffsets.isEmpty()) {
             if (!(isPositioned ? chunks.previousChunk(row) : chunks.seekChunk(slice.end(), 0, row))) {
                 return false;
@@ -78,14 +95,14 @@ public final class SliceIterator implements RowIterator {
         }
         int rowOffset = rowOffsets.popInt();
         row.reset(row.array(), rowOffset, chunkEndOffset - rowOffset).next();
-        return row.compareKey(slice.start()) >= 0 && (!row.isFragment() || moveToFirstFragment());
+        return row.compareKey(slice.start()) >= 0 && (!row.isFragment() || moveToFirstFragment(rowOffsets));
     }
 
-    private boolean moveToFirstFragment() {
+    private boolean moveToFirstFragment(IntArrayList unvisitedOffsets) {
         byte[] key = row.copyKey();
         slice = new RowSlice(slice.start(), key);
         isPositioned = false;
-        rowOffsets.clear();
+        unvisitedOffsets.clear();
         fragments = new SliceIterator(chunks, RowSlice.ofRow(key), false);
         return fragments.nextRow();
     }
