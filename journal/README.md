@@ -97,6 +97,7 @@
 - [Standard names](design/standard-names.md)
 - [A statement's attempts, and one profile per driver](design/statement-attempts.md)
 - [Statements are ordered by the client's timestamp](design/statement-order.md)
+- [The cost of a statement outside its replicas](design/statement-overhead.md)
 - [A status that says whether clients are served](design/status.md)
 - [The storage engine's memory structures](design/storage-engine.md)
 - [Largest partitions and busiest clients](design/top-usage.md)

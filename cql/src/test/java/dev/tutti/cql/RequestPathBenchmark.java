@@ -44,12 +44,18 @@ import org.jspecify.annotations.Nullable;
 final class RequestPathBenchmark implements DataService, ClientChannel {
     private static final int ROUND_COUNT = 7;
     private static final int REQUESTS_PER_ROUND = 100_000;
+    private static final int COLD_REQUEST_COUNT = 4_000;
+    private static final int CACHE_LINE_BYTES = 64;
     private static final String INSERT = "INSERT INTO ks.playlist (id, position, track, added_by, note) VALUES ";
 
     private final TestNode node = new TestNode();
     private final TestClient client = node.connect();
     private final ByteWriter output = new ByteWriter();
     private final CqlConnection connection;
+
+    /** Larger than the second-level cache. */
+    private final byte[] evictionBuffer = new byte[4 << 20];
+
     private ReadResult result;
 
     private RequestPathBenchmark() {
@@ -80,11 +86,14 @@ final class RequestPathBenchmark implements DataService, ClientChannel {
         String select = "SELECT position, track, added_by, note FROM ks.playlist WHERE id = ?";
         byte[] insert = prepare(INSERT + "(?, ?, ?, ?, ?)", id, position, id, id, UTF_8.encode("a short note"));
         byte[] pointRead = prepare(select + " AND position = ?", id, position);
+        byte[] rangeRead =
+                prepare(select + " AND position >= ? AND position < ?", id, position, TestClient.encodeInt(1));
         byte[] sliceRead = prepare(select + " LIMIT 50", id);
         // The first pass makes the compiler see every path, as it would in a server.
         for (int pass = 0; pass < 2; pass++) {
             measure("prepared INSERT", insert, 0);
             measure("prepared SELECT, 1 row", pointRead, 1);
+            measure("prepared SELECT, a range", rangeRead, 1);
             measure("prepared SELECT, 50 rows", sliceRead, 50);
             measure("INSERT with constants", client.encode(1, new Query(INSERT + "(1, 0, 2, 3, 'a short note')")), 0);
         }
@@ -114,7 +123,25 @@ final class RequestPathBenchmark implements DataService, ClientChannel {
         }
         long bytesPerRequest =
                 (threads.getCurrentThreadAllocatedBytes() - startBytes) / ROUND_COUNT / REQUESTS_PER_ROUND;
-        System.out.printf("%-26s %s ns, %d bytes allocated%n", name, Arrays.toString(nanosPerRequest), bytesPerRequest);
+        Arrays.sort(nanosPerRequest);
+        System.out.printf(
+                "%-26s %5d ns, %5d ns with cold caches, %4d bytes allocated%n",
+                name, nanosPerRequest[ROUND_COUNT / 2], measureColdNanos(frame), bytesPerRequest);
+    }
+
+    /** Returns the median time of a request that follows other work, as most do in a server. */
+    private long measureColdNanos(byte[] frame) {
+        var nanos = new long[COLD_REQUEST_COUNT];
+        for (int index = 0; index < nanos.length; index++) {
+            for (int offset = 0; offset < evictionBuffer.length; offset += CACHE_LINE_BYTES) {
+                evictionBuffer[offset]++;
+            }
+            long startNanos = System.nanoTime();
+            send(frame);
+            nanos[index] = System.nanoTime() - startNanos;
+        }
+        Arrays.sort(nanos);
+        return nanos[nanos.length / 2];
     }
 
     private void send(byte[] frame) {
@@ -123,7 +150,7 @@ final class RequestPathBenchmark implements DataService, ClientChannel {
 
     @Override
     public long generateTimestamp(RequestTime time) {
-        return 1;
+        return time.wallMicros();
     }
 
     @Override

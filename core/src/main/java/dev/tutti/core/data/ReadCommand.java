@@ -70,14 +70,34 @@ public record ReadCommand(
                 isReversed,
                 liveRowLimit,
                 nowSeconds,
+                unselectedColumnMask,
+                UNLIMITED_BYTES,
+                ReadResultBuilder.MAX_RESULT_BYTES);
+    }
+
+    public ReadCommand(
+            PartitionKey key,
+            List<RowSlice> slices,
+            boolean isReversed,
+            int liveRowLimit,
+            long nowSeconds,
+            long unselectedColumnMask,
+            int reservedBytes,
+            int workLimitBytes) {
+        this(
+                key,
+                slices,
+                isReversed,
+                liveRowLimit,
+                nowSeconds,
                 List.of(),
                 Long.MIN_VALUE,
                 Long.MIN_VALUE,
                 false,
                 unselectedColumnMask,
                 0,
-                UNLIMITED_BYTES,
-                ReadResultBuilder.MAX_RESULT_BYTES);
+                reservedBytes,
+                workLimitBytes);
     }
 
     /** Returns whether a result has the current atom with an empty value in place of its own. */
@@ -193,7 +213,9 @@ public record ReadCommand(
     }
 
     public ReadCommand withReservedBytes(int newReservedBytes) {
-        return withExtent(key, slices, liveRowLimit, newReservedBytes, workLimitBytes);
+        return newReservedBytes == reservedBytes
+                ? this
+                : withExtent(key, slices, liveRowLimit, newReservedBytes, workLimitBytes);
     }
 
     public ReadCommand withLimits(int newLiveRowLimit, int newWorkLimitBytes) {

@@ -1,7 +1,6 @@
 package dev.tutti.core.data;
 
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
+import dev.tutti.core.bytes.Bytes;
 
 /** Cassandra's Murmur3 tokens, and the ring's equal ranges. Range indexes ascend with signed token order. */
 public final class Tokens {
@@ -16,13 +15,13 @@ public final class Tokens {
      * and so from hashing libraries, by sign-extending the trailing bytes.
      */
     public static long computeToken(byte[] key) {
-        ByteBuffer blocks = ByteBuffer.wrap(key).order(ByteOrder.LITTLE_ENDIAN);
+
         long first = 0;
         long second = 0;
         int offset = 0;
         for (; offset + BLOCK_BYTES <= key.length; offset += BLOCK_BYTES) {
-            first = (Long.rotateLeft(first ^ mixFirst(blocks.getLong(offset)), 27) + second) * 5 + 0x52dce729;
-            second = (Long.rotateLeft(second ^ mixSecond(blocks.getLong(offset + Long.BYTES)), 31) + first) * 5
+            first = (Long.rotateLeft(first ^ mixFirst(readWord(key, offset)), 27) + second) * 5 + 0x52dce729;
+            second = (Long.rotateLeft(second ^ mixSecond(readWord(key, offset + Long.BYTES)), 31) + first) * 5
                     + 0x38495ab5;
         }
         first ^= mixFirst(readTailWord(key, offset)) ^ key.length;
@@ -31,6 +30,10 @@ public final class Tokens {
         second += first;
         long token = finalizeHash(first) + finalizeHash(second);
         return token == Long.MIN_VALUE ? Long.MAX_VALUE : token;
+    }
+
+    private static long readWord(byte[] key, int offset) {
+        return Long.reverseBytes(Bytes.getLong(key, offset));
     }
 
     private static long readTailWord(byte[] key, int offset) {

@@ -38,6 +38,9 @@ final class ByteSemaphore {
     /** The part of usedBytes that holders of at most maxMediumBytes have. */
     private long usedMediumBytes;
 
+    /** The size of waiters, so that a resize without waiters reads no other object. */
+    private int waiterCount;
+
     private long nextSequence;
 
     /** The bytes that were granted ahead of the oldest waiter since it became the oldest. */
@@ -70,14 +73,14 @@ final class ByteSemaphore {
     }
 
     private boolean mayGrow(long heldBytes, long newBytes) {
-        return (heldBytes > 0 || waiters.isEmpty())
+        return (heldBytes > 0 || !hasWaiters())
                 && fits(heldBytes, newBytes)
                 && (limiter == null || limiter.admitsGrowth(this, newBytes - heldBytes));
     }
 
     /** A medium waiter, which is the smallest, goes before a new holder. */
     private boolean fitsAsMedium(long heldBytes, long newBytes) {
-        boolean hasMediumWaiter = !waiters.isEmpty() && waitersBySize.first().byteCount() <= maxMediumBytes;
+        boolean hasMediumWaiter = hasWaiters() && waitersBySize.first().byteCount() <= maxMediumBytes;
         return (heldBytes > 0 || !hasMediumWaiter) && hasMediumRoom(heldBytes, newBytes);
     }
 
@@ -89,6 +92,7 @@ final class ByteSemaphore {
     void enqueue(Waiter waiter) {
         waiters.put(waiter, nextSequence++);
         waitersBySize.add(waiter);
+        waiterCount++;
         grantWaiters();
     }
 
@@ -103,7 +107,7 @@ final class ByteSemaphore {
     }
 
     private void grantWaiters() {
-        while (!waiters.isEmpty() && hasMediumRoom(0, waitersBySize.first().byteCount())) {
+        while (hasWaiters() && hasMediumRoom(0, waitersBySize.first().byteCount())) {
             completeWaiter(waitersBySize.first());
         }
         if (limiter != null) {
@@ -118,7 +122,7 @@ final class ByteSemaphore {
     /** Returns the waiter whose turn it is, or null if there is none or it does not fit. */
     @Nullable
     Waiter findFittingWaiter() {
-        if (waiters.isEmpty()) {
+        if (!hasWaiters()) {
             return null;
         }
         Waiter oldest = waiters.firstEntry().getKey();
@@ -145,6 +149,7 @@ final class ByteSemaphore {
         // The comparator of waitersBySize reads waiters.
         waitersBySize.remove(waiter);
         waiters.remove(waiter);
+        waiterCount--;
     }
 
     private void recordResize(long heldBytes, long newBytes) {
@@ -176,6 +181,6 @@ final class ByteSemaphore {
     }
 
     boolean hasWaiters() {
-        return !waiters.isEmpty();
+        return waiterCount > 0;
     }
 }

@@ -1,5 +1,6 @@
 package dev.tutti.core.memory;
 
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
@@ -7,22 +8,24 @@ import java.util.function.Supplier;
 
 /** One event loop's access to the node's {@link MemoryBudget}. Confined to that loop. */
 public final class MemoryAccount {
-    private final Executor loop;
+    private final Reservation.Source[] sources;
     private final ByteSemaphore[] localParts;
     private final ByteSemaphore[] sharedParts;
     private final LongSupplier overdraftShare;
 
     MemoryAccount(Executor loop, ByteSemaphore[] localParts, ByteSemaphore[] sharedParts, LongSupplier overdraftShare) {
         this.overdraftShare = overdraftShare;
-        this.loop = loop;
+        sources = Arrays.stream(MemoryPool.values())
+                .map(pool -> new Reservation.Source(
+                        loop, pool.maxLocalBytes, localParts[pool.ordinal()], sharedParts[pool.ordinal()], sharedParts))
+                .toArray(Reservation.Source[]::new);
         this.localParts = localParts;
         this.sharedParts = sharedParts;
     }
 
     /** Returns an empty reservation. */
     public Reservation createReservation(MemoryPool pool) {
-        return new Reservation(
-                loop, pool.maxLocalBytes, localParts[pool.ordinal()], sharedParts[pool.ordinal()], sharedParts);
+        return new Reservation(sources[pool.ordinal()]);
     }
 
     /**

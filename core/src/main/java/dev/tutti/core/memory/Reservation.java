@@ -6,13 +6,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The bytes that one piece of work holds in a {@link MemoryPool}. Reusable; confined to its account's loop. */
 public final class Reservation {
-    private final Executor loop;
-    private final int maxLocalBytes;
-    private final ByteSemaphore localPart;
-    private final ByteSemaphore sharedPart;
+    /**
+     * What all of one loop's reservations in a pool have in common.
+     *
+     * @param lock guards sharedPart
+     */
+    record Source(Executor loop, int maxLocalBytes, ByteSemaphore localPart, ByteSemaphore sharedPart, Object lock) {}
 
-    /** Guards sharedPart. */
-    private final Object lock;
+    private final Source source;
 
     private long byteCount;
 
@@ -22,12 +23,8 @@ public final class Reservation {
     /** Set from the start of a wait until its future has completed. */
     private ByteSemaphore.@Nullable Waiter waiter;
 
-    Reservation(Executor loop, int maxLocalBytes, ByteSemaphore localPart, ByteSemaphore sharedPart, Object lock) {
-        this.lock = lock;
-        this.loop = loop;
-        this.maxLocalBytes = maxLocalBytes;
-        this.localPart = localPart;
-        this.sharedPart = sharedPart;
+    Reservation(Source source) {
+        this.source = source;
     }
 
     /** Returns what is held, which is 0 during a wait. */
@@ -54,15 +51,15 @@ public final class Reservation {
         if (tryResize(newByteCount)) {
             return CompletableFuture.completedFuture(null);
         }
-        var queued = new ByteSemaphore.Waiter(newByteCount, loop, new CompletableFuture<>());
+        var queued = new ByteSemaphore.Waiter(newByteCount, source.loop, new CompletableFuture<>());
         waiter = queued;
         ByteSemaphore part = getPart(newByteCount);
-        synchronized (lock) {
+        synchronized (source.lock) {
             part.enqueue(queued);
         }
         return queued.future().thenRun(() -> {
             waiter = null;
-            isLocal = newByteCount <= maxLocalBytes;
+            isLocal = newByteCount <= source.maxLocalBytes;
             byteCount = newByteCount;
         });
     }
@@ -81,21 +78,22 @@ public final class Reservation {
         }
         waiter = null;
         ByteSemaphore part = getPart(queued.byteCount());
-        synchronized (lock) {
+        synchronized (source.lock) {
             part.cancel(queued);
         }
         queued.future().cancel(false);
     }
 
     private ByteSemaphore getPart(long size) {
-        return size <= maxLocalBytes ? localPart : sharedPart;
+        return size <= source.maxLocalBytes ? source.localPart : source.sharedPart;
     }
 
     private boolean resize(long newByteCount, boolean isForced) {
         if (waiter != null) {
             throw new IllegalStateException("newByteCount=" + newByteCount + " was requested during a wait");
         }
-        return (newByteCount <= maxLocalBytes && moveTo(true, newByteCount, isForced && (isLocal || newByteCount == 0)))
+        return (newByteCount <= source.maxLocalBytes
+                        && moveTo(true, newByteCount, isForced && (isLocal || newByteCount == 0)))
                 || moveTo(false, newByteCount, isForced);
     }
 
@@ -113,10 +111,10 @@ public final class Reservation {
 
     private boolean resizePart(boolean isLocalPart, long heldBytes, long newBytes, boolean isForced) {
         if (isLocalPart) {
-            return localPart.resize(heldBytes, newBytes, isForced);
+            return source.localPart.resize(heldBytes, newBytes, isForced);
         }
-        synchronized (lock) {
-            return sharedPart.resize(heldBytes, newBytes, isForced);
+        synchronized (source.lock) {
+            return source.sharedPart.resize(heldBytes, newBytes, isForced);
         }
     }
 }

@@ -34,6 +34,10 @@ import org.jspecify.annotations.Nullable;
  * shard's loop.
  */
 public final class StatementAttempt {
+    private static final @Nullable ConsistencyLevel[] LEVELS_BY_CODE = QueryOptions.CONSISTENCY_NAMES.stream()
+            .map(StatementAttempt::findConsistency)
+            .toArray(ConsistencyLevel[]::new);
+
     private final StatementContext context;
     private final CqlShard shard;
     private final Planner planner;
@@ -89,17 +93,29 @@ public final class StatementAttempt {
     }
 
     public ConsistencyLevel getConsistency() {
-        String name = QueryOptions.CONSISTENCY_NAMES.get(getOptions().consistencyCode());
+        ConsistencyLevel level = LEVELS_BY_CODE[getOptions().consistencyCode()];
+        if (level == null) {
+            throw createConsistencyError(getOptions().consistencyCode());
+        }
+        return level;
+    }
+
+    private static @Nullable ConsistencyLevel findConsistency(String name) {
         return switch (name) {
             case "ONE", "LOCAL_ONE" -> ConsistencyLevel.ONE;
             case "QUORUM", "LOCAL_QUORUM", "EACH_QUORUM" -> ConsistencyLevel.QUORUM;
             case "TWO", "THREE", "ALL" -> ConsistencyLevel.valueOf(name);
-            case "SERIAL", "LOCAL_SERIAL" ->
-                throw CqlException.invalid(name
-                        + " is no consistency level of a write. Give the write an IF clause to make it linearizable, and set "
-                        + name + " as its serial consistency level");
-            default -> throw CqlException.unsupported("consistency level " + name);
+            default -> null;
         };
+    }
+
+    private static CqlException createConsistencyError(int consistencyCode) {
+        String name = QueryOptions.CONSISTENCY_NAMES.get(consistencyCode);
+        return QueryOptions.isSerial(consistencyCode)
+                ? CqlException.invalid(name
+                        + " is no consistency level of a write. Give the write an IF clause to make it linearizable, and set "
+                        + name + " as its serial consistency level")
+                : CqlException.unsupported("consistency level " + name);
     }
 
     /** Returns the level at which a conditional write is acknowledged. A QUORUM always has it by then. */

@@ -76,10 +76,9 @@ final class PartitionCursor implements RequestCallback<ReadResult> {
                 template.isReversed(),
                 rowLimit,
                 page.attempt.getNowSeconds(),
-                page.collector.selection.unselectedColumnMask());
-        if (isSentFirst) {
-            command = command.withLimits(rowLimit, getPageReadBytes());
-        }
+                page.collector.selection.unselectedColumnMask(),
+                page.store.getReadLimitBytes(),
+                isSentFirst ? getPageReadBytes() : ReadResultBuilder.MAX_RESULT_BYTES);
     }
 
     /** Returns the {@link ReadCommand#workLimitBytes} that may fill a page. */

@@ -46,6 +46,11 @@ public final class ReservingStore implements PartitionSource {
     }
 
     @Override
+    public int getReadLimitBytes() {
+        return memory.getReadLimitBytes();
+    }
+
+    @Override
     public boolean tryReserveReadAhead() {
         return memory.tryReserveReadAhead(memory.getReadLimitBytes() + sliceBytes);
     }

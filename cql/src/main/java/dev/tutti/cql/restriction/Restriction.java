@@ -19,8 +19,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isTuple whether values are tuples, as in {@code (a, b) = (1, 2)}
  * @param term the value, or for IN the list of values
+ * @param firstPosition that of the first column
  */
-record Restriction(List<Column> columns, boolean isTuple, Operator operator, Term term) {
+record Restriction(List<Column> columns, boolean isTuple, Operator operator, Term term, int firstPosition) {
+    Restriction(List<Column> columns, boolean isTuple, Operator operator, Term term) {
+        this(columns, isTuple, operator, term, columns.getFirst().position());
+    }
+
     enum Operator {
         EQUAL,
         IN,
@@ -70,10 +75,6 @@ record Restriction(List<Column> columns, boolean isTuple, Operator operator, Ter
                 : columns.getFirst().type();
     }
 
-    int getFirstPosition() {
-        return columns.getFirst().position();
-    }
-
     /** Evaluates a relation other than IN into values, from the index of its first column's position. */
     void evaluateInto(StatementAttempt attempt, byte[][] values) {
         copyInto(term.evaluateRequired(attempt, columns), values);
@@ -102,10 +103,10 @@ record Restriction(List<Column> columns, boolean isTuple, Operator operator, Ter
     /** Stores one value of the relation at its columns' positions in values. */
     void copyInto(byte[] value, byte[][] values) {
         if (!isTuple) {
-            values[getFirstPosition()] = value;
+            values[firstPosition] = value;
             return;
         }
-        System.arraycopy(splitTuple(value), 0, values, getFirstPosition(), columns.size());
+        System.arraycopy(splitTuple(value), 0, values, firstPosition, columns.size());
     }
 
     /** Returns one component of tuple per column, refusing null and missing ones. */

@@ -236,7 +236,7 @@ public final class RestrictionCompiler {
 
     private static void addCompatible(List<Restriction> restrictions, Restriction added) {
         for (Restriction existing : restrictions) {
-            boolean isOppositeBound = existing.getFirstPosition() == added.getFirstPosition()
+            boolean isOppositeBound = existing.firstPosition() == added.firstPosition()
                     && existing.operator().isCompatibleWith(added.operator());
             if (!isOppositeBound && !Collections.disjoint(existing.columns(), added.columns())) {
                 throw CqlException.invalid(added.columns() + " is restricted by more than one relation");
@@ -259,13 +259,13 @@ public final class RestrictionCompiler {
             partitionKey.forEach(this::addCondition);
             partitionKey.clear();
         }
-        partitionKey.sort(Comparator.comparingInt(Restriction::getFirstPosition));
-        clustering.sort(Comparator.comparingInt(Restriction::getFirstPosition));
+        partitionKey.sort(Comparator.comparingInt(Restriction::firstPosition));
+        clustering.sort(Comparator.comparingInt(Restriction::firstPosition));
         var equalities = new ArrayList<Restriction>();
         var bounds = new ArrayList<Restriction>();
         int position = 0;
         for (Restriction restriction : clustering) {
-            boolean isSlice = restriction.getFirstPosition() == position;
+            boolean isSlice = restriction.firstPosition() == position;
             if (!isSlice) {
                 requireFiltering(restriction.columns() + " cannot be restricted unless "
                         + table.getClustering().get(position) + " is restricted by = or IN");

@@ -155,10 +155,15 @@ public final class Restrictions {
         return isEmpty ? TokenSpan.EMPTY : new TokenSpan(first, last);
     }
 
+    /** Returns the row key, or prefix of row keys, of a statement without IN on clustering columns. */
+    private byte[] evaluateRowKey(StatementAttempt attempt) {
+        return table.createRowKey(clusteringPrefix.evaluateEqualities(attempt));
+    }
+
     /** Returns the distinct row keys, or prefixes of row keys, that = and IN select, in ascending order. */
     private List<byte[]> evaluateRowKeys(StatementAttempt attempt) {
         if (!clusteringPrefix.hasIn()) {
-            return List.of(table.createRowKey(clusteringPrefix.evaluateEqualities(attempt)));
+            return List.of(evaluateRowKey(attempt));
         }
         return clusteringPrefix.evaluateCombinations(attempt).stream()
                 .map(values -> {
@@ -183,25 +188,27 @@ public final class Restrictions {
         if (!hasClusteringRelation()) {
             return ALL_ROWS;
         }
-        List<byte[]> prefixes = evaluateRowKeys(attempt);
         if (hasFullClustering()) {
-            return prefixes.size() == 1
-                    ? List.of(RowSlice.ofRow(prefixes.getFirst()))
-                    : prefixes.stream().map(RowSlice::ofRow).toList();
+            return clusteringPrefix.hasIn()
+                    ? evaluateRowKeys(attempt).stream().map(RowSlice::ofRow).toList()
+                    : List.of(RowSlice.ofRow(evaluateRowKey(attempt)));
         }
-        var bounds = new ArrayList<ClusteringBound>();
-        for (Restriction restriction : clusteringBounds) {
-            bounds.add(ClusteringBound.evaluate(restriction, attempt));
+        List<byte[]> prefixes = evaluateRowKeys(attempt);
+        var bounds = new ClusteringBound[clusteringBounds.size()];
+        for (int index = 0; index < bounds.length; index++) {
+            bounds[index] = ClusteringBound.evaluate(clusteringBounds.get(index), attempt);
         }
-        var slices = new ArrayList<RowSlice>();
+        var slices = new ArrayList<RowSlice>(prefixes.size());
         long byteCount = 0;
         int maxByteCount = attempt.getShard().getSettings().maxRequestBytes();
-        for (byte[] prefix : prefixes) {
+        for (int prefixIndex = 0; prefixIndex < prefixes.size(); prefixIndex++) {
+            byte[] prefix = prefixes.get(prefixIndex);
             List<RowSlice> selected = List.of(RowSlice.ofPrefix(prefix));
             for (ClusteringBound bound : bounds) {
                 selected = bound.restrict(prefix, selected);
             }
-            for (RowSlice slice : selected) {
+            for (int index = 0; index < selected.size(); index++) {
+                RowSlice slice = selected.get(index);
                 slices.add(slice);
                 byteCount += slice.start().length + slice.end().length;
             }

@@ -12,6 +12,11 @@ import org.jspecify.annotations.Nullable;
 public interface PartitionSource {
     void read(ReadCommand command, @Nullable ReplicaBinding binding, RequestCallback<ReadResult> callback);
 
+    /** Returns the {@link ReadCommand#reservedBytes} that {@link #read} would set now. A command that has it is not copied. */
+    default int getReadLimitBytes() {
+        return ReadCommand.UNLIMITED_BYTES;
+    }
+
     /** Makes later reads admit a result of resultBytes, which exceeded the reservation of an earlier one. */
     default void raiseReadLimit(int resultBytes) {}
 

@@ -2,6 +2,7 @@ package dev.tutti.cql.statement;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Policy;
 import dev.tutti.cql.RequestObserver.RequestKind;
 import dev.tutti.cql.execution.BoundStatement;
 import dev.tutti.cql.execution.Plan;
@@ -46,11 +47,17 @@ public final class StatementCache {
     /** Spares each execution a second lookup until a statement above {@link #MAX_INLINE_TEXT_LENGTH} is prepared. */
     private volatile boolean hasLongStatement;
 
+    private final Policy<UUID, CompiledStatement> preparedPolicy;
+
+    /** False until preparedStatements has been half full. Recording a use for eviction writes memory that all shards share. */
+    private volatile boolean recordsUses;
+
     public StatementCache(StatementCompiler compiler, long capacityBytes) {
         this.compiler = compiler;
         this.capacityBytes = capacityBytes;
         maxTextLength = capacityBytes / MIN_ENTRY_COUNT / BYTES_PER_CHARACTER;
         preparedStatements = createCache(capacityBytes);
+        preparedPolicy = preparedStatements.policy();
         largeStatements = createCache(LARGE_CAPACITY_FACTOR * capacityBytes);
         simpleStatements = createCache(capacityBytes);
     }
@@ -97,12 +104,17 @@ public final class StatementCache {
         (isLarge ? largeStatements : preparedStatements).put(key, statement);
         // A schema change can move a statement from one cache to the other.
         (isLarge ? preparedStatements : largeStatements).invalidate(key);
+        if (!recordsUses
+                && preparedPolicy.eviction().orElseThrow().weightedSize().orElseThrow() > capacityBytes / 2) {
+            recordsUses = true;
+        }
         return statement;
     }
 
     /** Returns the statement that was prepared under key, by any schema, or null. */
     private @Nullable CompiledStatement findCached(UUID key) {
-        CompiledStatement statement = preparedStatements.getIfPresent(key);
+        CompiledStatement statement =
+                recordsUses ? preparedStatements.getIfPresent(key) : preparedPolicy.getIfPresentQuietly(key);
         return statement == null ? largeStatements.getIfPresent(key) : statement;
     }
 

@@ -16,6 +16,7 @@ import org.slf4j.LoggerFactory;
  */
 public abstract class SocketHandler extends ChannelInboundHandlerAdapter {
     private static final Logger LOGGER = LoggerFactory.getLogger(SocketHandler.class);
+    private static final SpareBuffer SPARE_OUTPUT = new SpareBuffer();
 
     protected final NettyEventLoop loop;
     protected final Channel channel;
@@ -39,7 +40,10 @@ public abstract class SocketHandler extends ChannelInboundHandlerAdapter {
 
     /** Writes output to the socket in one system call, and empties it. */
     protected final void writeAndClear(ByteWriter output) {
-        ByteBuf buffer = channel.alloc().directBuffer(output.length());
+        // A backlog is counted by its length, so only its first buffer may have a larger capacity.
+        ByteBuf buffer = output.length() <= SpareBuffer.CAPACITY_BYTES && getUnsentBytes() == 0
+                ? SPARE_OUTPUT.acquireBuffer()
+                : channel.alloc().directBuffer(output.length());
         buffer.writeBytes(output.array(), 0, output.length());
         output.clear();
         var _ = channel.writeAndFlush(buffer, channel.voidPromise());
@@ -55,8 +59,16 @@ public abstract class SocketHandler extends ChannelInboundHandlerAdapter {
     @Override
     public final void channelRead(ChannelHandlerContext context, Object message) {
         var input = (ByteBuf) message;
-        loop.runGuarded(this, () -> handleInput(input));
+        loop.runGuarded(this, new InputTask(this, input));
         input.release();
+    }
+
+    /** Under the launcher's flags, creating a lambda that captures values is a native call. */
+    private record InputTask(SocketHandler handler, ByteBuf input) implements Runnable {
+        @Override
+        public void run() {
+            handler.handleInput(input);
+        }
     }
 
     @Override

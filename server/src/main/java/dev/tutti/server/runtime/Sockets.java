@@ -3,13 +3,11 @@ package dev.tutti.server.runtime;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
-import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -30,11 +28,6 @@ import java.util.function.Consumer;
 public final class Sockets {
     private static final boolean IS_EPOLL = Epoll.isAvailable();
 
-    /** A read that fills its buffer costs a second system call, so the buffer does not shrink below this. */
-    private static final int MIN_READ_BYTES = 16 << 10;
-
-    private static final int MAX_READ_BYTES = 128 << 10;
-
     /**
      * A peer's messages belong to requests that are admitted already. If they had to share an iteration equally with
      * new requests, a busy replica would fall ever further behind the others.
@@ -52,7 +45,7 @@ public final class Sockets {
             ChannelOption.ALLOCATOR,
             PooledByteBufAllocator.DEFAULT,
             ChannelOption.RECVBUF_ALLOCATOR,
-            createReadAllocator(MAX_PEER_READS_PER_ITERATION));
+            new ReadBufferAllocator(MAX_PEER_READS_PER_ITERATION));
 
     static {
         // Sampled leak detection records stack traces on the event loops.
@@ -63,14 +56,9 @@ public final class Sockets {
 
     private Sockets() {}
 
-    private static RecvByteBufAllocator createReadAllocator(int maxReadCount) {
-        return new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES)
-                .maxMessagesPerRead(maxReadCount);
-    }
-
     /** Gives channel a client's smaller share of each iteration. Call this before the first read. */
     public static void limitClientReads(Channel channel) {
-        channel.config().setRecvByteBufAllocator(createReadAllocator(MAX_CLIENT_READS_PER_ITERATION));
+        channel.config().setRecvByteBufAllocator(new ReadBufferAllocator(MAX_CLIENT_READS_PER_ITERATION));
     }
 
     /**
@@ -79,7 +67,7 @@ public final class Sockets {
      */
     public static void setLargeClientRequests(Channel channel, boolean areLarge) {
         channel.config()
-                .<AdaptiveRecvByteBufAllocator>getRecvByteBufAllocator()
+                .<ReadBufferAllocator>getRecvByteBufAllocator()
                 .maxMessagesPerRead(areLarge ? MAX_PEER_READS_PER_ITERATION : MAX_CLIENT_READS_PER_ITERATION);
     }
 
