@@ -1,10 +1,12 @@
 package dev.tutti.cli.support;
 
 import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.shaded.guava.common.collect.HashBiMap;
 import dev.tutti.bench.BenchCommand;
 import dev.tutti.server.runtime.ProcessorAffinity;
 import dev.tutti.server.runtime.ThreadPriorities;
 import dev.tutti.server.warmup.ClassPreloader;
+import io.netty.channel.Channel;
 import io.netty.util.ResourceLeakDetector;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -15,7 +17,14 @@ import java.util.regex.Pattern;
  */
 public final class BenchTuning {
     private static final Pattern DRIVER_REQUEST_PATH = Pattern.compile(
-            "com\\.datastax\\.oss\\.driver\\.(api|internal)\\.core\\.(channel|cql|loadbalancing|pool|retry)\\.[^.]+");
+            "com\\.datastax\\.oss\\.driver\\.(api|internal)\\.core\\."
+                    + "(channel|control|cql|loadbalancing|metadata|metadata\\.schema\\.refresh|pool|retry|session|util\\.concurrent)\\.[^.]+");
+    private static final Pattern NETTY_CHANNELS =
+            Pattern.compile("io\\.netty\\.channel\\.((nio|socket|socket\\.nio)\\.)?[^.]+");
+
+    /** The driver keeps the requests in flight in this map, and first iterates over it when a connection fails. */
+    private static final Pattern IN_FLIGHT_MAP = Pattern.compile(".*\\.collect\\.HashBiMap.*");
+
     private static final List<String> JDK_REQUEST_PATH =
             List.of("sun.nio.ch.SocketChannelImpl", "java.util.concurrent.CompletableFuture");
 
@@ -34,6 +43,8 @@ public final class BenchTuning {
         ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
         ClassPreloader.preloadJar(BenchCommand.class, _ -> true);
         ClassPreloader.preloadJar(CqlSession.class, DRIVER_REQUEST_PATH.asMatchPredicate());
+        ClassPreloader.preloadJar(Channel.class, NETTY_CHANNELS.asMatchPredicate());
+        ClassPreloader.preloadJar(HashBiMap.class, IN_FLIGHT_MAP.asMatchPredicate());
         JDK_REQUEST_PATH.forEach(ClassPreloader::preloadClass);
         ThreadPriorities.demoteJvmWorkers(ProcessorAffinity.NONE);
     }

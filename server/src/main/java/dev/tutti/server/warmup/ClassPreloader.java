@@ -1,5 +1,6 @@
 package dev.tutti.server.warmup;
 
+import dev.tutti.cluster.ClusterMember;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.cql.CqlService;
 import dev.tutti.replication.DataNode;
@@ -11,6 +12,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.net.URISyntaxException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
@@ -18,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Initializes the classes of the request path, and resolves their references to other classes, before it is compiled.
+ * Initializes the classes of the request path, and resolves their class references and lambdas, before it is compiled.
  * Compiled code is discarded when it reaches a reference that was never used, and those that handle failures would
  * first be used when a rack is lost. See journal/measurements/outage-latency.md.
  */
@@ -26,12 +28,25 @@ public final class ClassPreloader {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClassPreloader.class);
     private static final String CLASS_SUFFIX = ".class";
 
+    /** With fewer processors, linking would take more than a second from the node's recovery and its catch-up. */
+    private static final int MIN_LINKING_PROCESSOR_COUNT = 4;
+
+    private static final Optional<CallSiteLinker> LINKER =
+            Runtime.getRuntime().availableProcessors() >= MIN_LINKING_PROCESSOR_COUNT
+                    ? CallSiteLinker.tryCreate()
+                    : Optional.empty();
+
     private ClassPreloader() {}
 
-    /** Blocks for up to a second. */
+    /** Blocks for up to three seconds. */
     public static void preloadModules() {
-        for (Class<?> member :
-                List.of(Mutation.class, StorageEngine.class, DataNode.class, CqlService.class, ClassPreloader.class)) {
+        for (Class<?> member : List.of(
+                Mutation.class,
+                StorageEngine.class,
+                ClusterMember.class,
+                DataNode.class,
+                CqlService.class,
+                ClassPreloader.class)) {
             // The references of that package would load the AWS SDK.
             preloadJar(member, name -> !name.startsWith("dev.tutti.server.backup."));
         }
@@ -56,7 +71,11 @@ public final class ClassPreloader {
     /** A failure, as from an absent optional library or a JVM without the launcher's options, only costs speed. */
     public static void preloadClass(String name) {
         try {
-            resolveClassReferences(Class.forName(name));
+            Class<?> type = Class.forName(name);
+            resolveClassReferences(type);
+            if (LINKER.isPresent()) {
+                LINKER.get().linkCallSites(type);
+            }
         } catch (ReflectiveOperationException | InaccessibleObjectException | LinkageError e) {
             LOGGER.debug("Cannot preload {}: {}", name, e.toString());
         }
