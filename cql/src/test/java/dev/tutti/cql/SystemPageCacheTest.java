@@ -2,10 +2,15 @@ package dev.tutti.cql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.cluster.change.RingChange;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.cql.schema.PageCache;
+import dev.tutti.cql.schema.Table;
+import dev.tutti.cql.system.RingView;
+import dev.tutti.cql.system.SystemTables;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** A cached page of a system table is the page that the same statement with a WHERE clause computes. */
@@ -26,6 +31,19 @@ class SystemPageCacheTest {
                 }
             }
         }
+    }
+
+    @Test
+    void retainsSchemaRowsThroughEpochsWithoutSchemaChange() {
+        var node = new TestNode();
+        var tables = new SystemTables(node.cluster, 9042, () -> CompletableFuture.completedFuture(List.of()));
+        Table columns = tables.getCatalog().requireTable("system_schema", "columns");
+        var content = tables.getContent(columns, RingView.DEFAULT, node.loop).join();
+
+        node.applyChange(new RingChange.Join(new RingChange.Candidate("10.0.0.4", "rack4", 1, 44)));
+
+        assertThat(tables.getContent(columns, RingView.DEFAULT, node.loop).join())
+                .isSameAs(content);
     }
 
     @Test

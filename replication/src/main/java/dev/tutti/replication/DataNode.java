@@ -40,6 +40,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -258,13 +259,23 @@ public final class DataNode {
     }
 
     public CompletableFuture<List<ShardStatus>> getStatus() {
-        return callOnShards(shard -> CompletableFuture.completedFuture(new ShardStatus(
-                shard.coordinator().getStatistics(),
-                shard.transactions().getStatistics(),
-                shard.coordinator().counters().getStatistics(),
-                batchReplayers.get(shards.indexOf(shard)).getStatistics(),
-                shard.context().convergence().getStatus(),
-                shard.context().storageMaintenance().getStatistics())));
+        return callOnShards(this::collectStatus);
+    }
+
+    /** Its code runs too rarely to be compiled, so the parts are separate steps, between which requests run. */
+    private CompletableFuture<ShardStatus> collectStatus(DataShard shard) {
+        Executor steps = step -> shard.context().loop().executeBackground("status", step);
+        return CompletableFuture.supplyAsync(shard.context().convergence()::getStatus, steps)
+                .thenCombineAsync(
+                        CompletableFuture.supplyAsync(shard.context().storageMaintenance()::getStatistics, steps),
+                        (convergence, storage) -> new ShardStatus(
+                                shard.coordinator().getStatistics(),
+                                shard.transactions().getStatistics(),
+                                shard.coordinator().counters().getStatistics(),
+                                batchReplayers.get(shards.indexOf(shard)).getStatistics(),
+                                convergence,
+                                storage),
+                        steps);
     }
 
     /** See {@link dev.tutti.replication.convergence.Convergence#waitUntilReadable}. */

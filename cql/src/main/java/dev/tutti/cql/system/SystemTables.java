@@ -92,15 +92,16 @@ public final class SystemTables {
 
     private PartitionSource getMetadataContent(Table table, RingView view) {
         ClusterMetadata metadata = cluster.getMetadata();
+        boolean isSchemaTable = table.getKeyspaceName().equals("system_schema");
+        // The epochs of a failure leave the schema as it is, and drivers read all of it just then.
+        long epoch = isSchemaTable ? SchemaCatalog.getSchemaEpoch(metadata) : metadata.getEpoch();
         var key = new ContentKey(
                 table.getId(), view.hasTokensPerRange(), !view.remoteNodeIds().isEmpty());
         CachedContent cached = contents.get(key);
-        if (cached == null
-                || cached.epoch() != metadata.getEpoch()
-                || !cached.view().equals(view)) {
+        if (cached == null || cached.epoch() != epoch || !cached.view().equals(view)) {
             var content = new SystemTableContent(table);
             createRows(table, metadata, view).forEach(content::addRow);
-            cached = new CachedContent(metadata.getEpoch(), view, content);
+            cached = new CachedContent(epoch, view, content);
             contents.put(key, cached);
         }
         return cached.content();

@@ -185,15 +185,18 @@ public final class KeyspaceReplicas {
 
     /** Counts the replicas that are neither {@link RangeReplica#isCovered covered} nor excluded, although a peer is. */
     public int countUncovered(int localNodeId) {
-        int count = 0;
-        for (int row = 0; replicaSets != null && row < replicas.size(); row++) {
-            ReplicaSet set = replicaSets.get((int) columns.get(RANGE, row));
-            count += columns.get(ReplicaColumns.COVERED_EPOCH, row) < set.exclusionEpoch()
-                            && !set.isExcluded(localNodeId)
-                    ? 1
-                    : 0;
+        RangeTable<ReplicaSet> sets = replicaSets;
+        if (sets == null || sets.streamValues().noneMatch(ReplicaSet::hasExclusion)) {
+            return 0;
         }
-        return count;
+        // A loop in this method, which runs rarely, would be interpreted.
+        return (int) IntStream.range(0, replicas.size())
+                .filter(row -> {
+                    ReplicaSet set = sets.get((int) columns.get(RANGE, row));
+                    return columns.get(ReplicaColumns.COVERED_EPOCH, row) < set.exclusionEpoch()
+                            && !set.isExcluded(localNodeId);
+                })
+                .count();
     }
 
     public boolean isReady(int range) {
