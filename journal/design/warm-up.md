@@ -66,7 +66,8 @@ made it worse, at 29,000 requests.
 | 200 requests a second or more | After the catch-up, until the compiler goes idle | At `warm_up_timeout`; below 10,000 a second sooner, down to 40% of it |
 | A new node, under any load | The same, at a low priority | At `warm_up_timeout` |
 | Less load, on [reserved processors](../../docs/reference/configuration.md#processors) | Only the failure, the return and the join | 40% of `warm_up_timeout` after the warm-up began |
-| Less load otherwise; a restart while no other node serves; one processor | None | |
+| A restart while no other node serves, with spare processors | After the port has opened, at a low priority | At 1,000 requests a second, or `warm_up_timeout` after the warm-up began |
+| Less load otherwise; one processor | None | |
 
 ## Eight processors
 
@@ -98,3 +99,17 @@ Three further changes followed from [the runs on a quiet machine](../measurement
 | A new cluster's nodes spent about 4 of their 10 s waiting for its founding, and met the deadline during the rehearsals | A share of the timeout counts from the start of the warm-up |
 | The scratch cluster wrote 260 MB with a sync for each log frame and each small file, which delayed the logs on the same disk | It runs without syncs |
 | A status request took each shard 0.2 to 2 ms, 44% of it in the interpreter | The warm-up sends 300 |
+
+## After a stop of all nodes
+
+Such a node opened its port without a warm-up, so that the outage ended sooner. Once the load arrived, its optimizing compiler needed about 22 s of the one processor that three loops leave, and took 45 s for that.
+Drivers reconnect with a backoff and applications start after their database, so the node is often idle first. It now uses that time, and reserves the shards' processors only afterwards.
+
+The nodes of one run differed in this, and in the [linker](call-site-linking.md#its-return). They had four processors each, and 40,000 operations/s arrived 29 s after the ports had opened. The machine was busy.
+
+| Node | Requests of the warm-up | Stalls of the shards in the first 10 s of load | The optimizing compiler from 5 to 40 s, % of a processor |
+|---|---|---|---|
+| b57029c0 | None | Over 13 s | 32 to 73 |
+| With both; two nodes | 102,000 and 58,000 | About 3.1 s each | 5 to 17 |
+
+The stalls that remain are those of reads from the disk, which the scratch cluster finds in the page cache. Making it read the disk would delay the logs on that disk.

@@ -17,9 +17,11 @@ import dev.tutti.server.internode.InternodeNetwork;
 import dev.tutti.server.monitoring.RequestMonitor;
 import dev.tutti.server.runtime.BlockLoaders;
 import dev.tutti.server.runtime.DiskMarkerFiles;
+import dev.tutti.server.runtime.Linux;
 import dev.tutti.server.runtime.NettyEventLoop;
 import dev.tutti.server.runtime.NodeThreads;
 import dev.tutti.server.runtime.ProcessorAffinity;
+import dev.tutti.server.runtime.ThreadPriorities;
 import dev.tutti.server.security.PasswordAuthenticator;
 import dev.tutti.server.security.Tls;
 import java.io.IOException;
@@ -139,11 +141,18 @@ public final class NodeStack implements AutoCloseable {
     /** Opens the client port and tells the cluster. */
     public ClientListener openClientPort(Services services, InetSocketAddress address) throws IOException {
         var listener = new ClientListener(address, configuration.client(), tls, threads, services.cql());
+        services.dataNode().getCluster().setLocalStatus(NodeStatus.SERVING);
+        return listener;
+    }
+
+    /** Keeps all other threads off the shards' processors. Call this once the warm-up no longer needs them. */
+    void reserveProcessors() {
+        ThreadPriorities.demoteJvmWorkers(affinity);
+        // Status and metrics take milliseconds, and Linux would run them on the processor of the shard that answered.
+        getControlLoop().execute(() -> affinity.restrictWorker(Linux.CURRENT_THREAD));
         if (affinity.hasSpareProcessors()) {
             threads.useSpareProcessors();
         }
-        services.dataNode().getCluster().setLocalStatus(NodeStatus.SERVING);
-        return listener;
     }
 
     private Services createServices(DataNode dataNode) {

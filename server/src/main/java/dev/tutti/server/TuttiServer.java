@@ -32,12 +32,12 @@ import dev.tutti.server.monitoring.StatusCollector;
 import dev.tutti.server.runtime.DiskFileSystem;
 import dev.tutti.server.runtime.Linux;
 import dev.tutti.server.runtime.Sockets;
-import dev.tutti.server.runtime.ThreadPriorities;
 import dev.tutti.server.tuning.HeapPageCollapser;
 import dev.tutti.server.tuning.HeapTuner;
 import dev.tutti.server.warmup.ClassPreloader;
 import dev.tutti.server.warmup.WarmUp;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -369,9 +369,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, StartupLis
             }
         });
         CompletableFuture<?> readability = services.dataNode().waitUntilReadable();
-        if (WarmUp.isEnabled(configuration)) {
-            warmUp(monitor, cluster, readability);
-        }
+        boolean hasWarmedUp = WarmUp.isEnabled(configuration) && warmUp(monitor, cluster, readability);
         var _ = stopSignal.awaitCompletion(readability);
         // A node with an unchecked clock refuses requests. If no peer is up to check it, clients get that refusal.
         var _ = stopSignal.waitUntil(
@@ -385,21 +383,33 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, StartupLis
             var _ = stopSignal.sleep(
                     CqlSettings.DEFAULTS.maxTimestampLead().minusNanos(System.nanoTime() - memberStartNanos));
         }
-        ThreadPriorities.demoteJvmWorkers(stack.getAffinity());
-        // Status and metrics take milliseconds, and Linux would run them on the processor of the shard that answered.
-        stack.getControlLoop().execute(() -> stack.getAffinity().restrictWorker(Linux.CURRENT_THREAD));
+        boolean defersWarmUp = WarmUp.isEnabled(configuration)
+                && !hasWarmedUp
+                && stack.getAffinity().hasSpareProcessors();
+        if (!defersWarmUp) {
+            stack.reserveProcessors();
+        }
         openClientPort(services);
         backups.start();
+        if (defersWarmUp) {
+            WarmUp.runWhileIdle(
+                    configuration,
+                    getScratchDirectory(),
+                    services.requestMonitor()::getOfferedRequestsPerSecond,
+                    () -> stopSignal.isRaised() || state != ProcessState.SERVING);
+            stack.reserveProcessors();
+        }
         while (stopSignal.sleep(RELOAD_INTERVAL)) {
             heapTuner.tuneHeap();
             usableDiskBytes = fileSystem.getUsableBytes(dataDirectory.getPath());
         }
     }
 
-    private void warmUp(NodeMonitor monitor, ClusterService cluster, CompletableFuture<?> readability) {
+    /** Returns whether a warm-up has run. */
+    private boolean warmUp(NodeMonitor monitor, ClusterService cluster, CompletableFuture<?> readability) {
         CompletableFuture<Long> requestRate = monitor.estimateRequestRate();
         if (!stopSignal.awaitCompletion(requestRate)) {
-            return;
+            return false;
         }
         NodeInfo localNode = cluster.getMetadata().getNode(cluster.getLocalNodeId());
         var demand = new WarmUp.Demand(requestRate.join(), localNode != null && localNode.state() == ADMITTED);
@@ -415,9 +425,15 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, StartupLis
                     configuration,
                     demand,
                     WarmUp.computeDeadlineNanos(configuration, demand, startNanos, System.nanoTime()),
-                    dataDirectory.getPath().resolve("warm-up"),
+                    getScratchDirectory(),
                     () -> stopSignal.isRaised() || state != ProcessState.STARTING);
+            return true;
         }
+        return false;
+    }
+
+    private Path getScratchDirectory() {
+        return dataDirectory.getPath().resolve("warm-up");
     }
 
     private synchronized void openClientPort(Services services) throws IOException {

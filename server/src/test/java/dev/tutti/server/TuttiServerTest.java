@@ -35,6 +35,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -297,6 +298,26 @@ class TuttiServerTest {
                 () -> checkCount.incrementAndGet() > 100);
 
         assertThat(requestCount).isPositive();
+        assertThat(scratchDirectory).doesNotExist();
+    }
+
+    @Test
+    void warmsUpAnIdleNodeUntilTheLoadArrives() {
+        Configuration longTimeout = configuration.withOverrides(Map.of("warm_up_timeout", "10m"));
+        Path scratchDirectory = directory.resolve("scratch");
+        var checkCount = new AtomicInteger();
+        var hasLoadArrived = new AtomicBoolean();
+
+        WarmUp.runWhileIdle(
+                longTimeout,
+                scratchDirectory,
+                () -> hasLoadArrived.getAndSet(hasLoadArrived.get() || Files.exists(scratchDirectory)) ? 50_000 : 0,
+                () -> {
+                    assertThat(checkCount.incrementAndGet()).isLessThan(10);
+                    return false;
+                });
+
+        assertThat(hasLoadArrived).isTrue();
         assertThat(scratchDirectory).doesNotExist();
     }
 

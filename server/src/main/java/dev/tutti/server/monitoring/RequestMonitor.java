@@ -120,8 +120,8 @@ public final class RequestMonitor implements RequestObserver {
     private final ArrayDeque<SlowRequest> slowRequests = new ArrayDeque<>();
     private List<Map.Entry<Partition, Double>> hotPartitionRates = List.of();
     private TopUsage busiest = TopUsage.NONE;
-    private long failuresPerSecond;
-    private long requestsPerSecond;
+    private volatile long failuresPerSecond;
+    private volatile long requestsPerSecond;
     private long p99Micros;
     private final Map<String, Double> tailCauseCounts = new TreeMap<>();
 
@@ -230,6 +230,11 @@ public final class RequestMonitor implements RequestObserver {
 
     private static long computeRate(List<Usage> usages, ToLongFunction<Usage> getCount) {
         return Math.ceilDiv(usages.stream().mapToLong(getCount).sum(), SAMPLING_PERIOD_SECONDS);
+    }
+
+    /** Returns the rate of the last sampling period, with the failed requests. Thread-safe. */
+    public long getOfferedRequestsPerSecond() {
+        return requestsPerSecond + failuresPerSecond;
     }
 
     RequestTally getTotal() {

@@ -117,12 +117,15 @@ final class SyntheticLoad {
     }
 
     private void readMetadata(PipelinedClient client) throws IOException {
+        // A text that the statement cache has seen would not be compiled again.
+        String select = "SELECT *" + " ".repeat((int) Math.min(batchCount, INITIAL_METADATA_READ_COUNT)) + " FROM ";
         for (String table : METADATA_TABLES) {
-            // A text that the statement cache has seen would not be compiled again.
-            client.execute("SELECT *" + " ".repeat((int) Math.min(batchCount, INITIAL_METADATA_READ_COUNT)) + " FROM "
-                    + table);
+            client.execute(select + table);
         }
-        client.execute("SELECT * FROM system.peers WHERE peer = :address", "address", new byte[Integer.BYTES]);
+        // What a driver reads when a node returns.
+        for (String table : List.of("system.peers WHERE", "system.peers_v2 WHERE peer_port = 9042 AND")) {
+            client.execute(select + table + " peer = :address", "address", new byte[Integer.BYTES]);
+        }
     }
 
     private PreparedStatement drawStatement(List<PreparedStatement> statements) {

@@ -12,6 +12,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +36,9 @@ public final class WarmUp {
 
     /** Below this rate of client requests, a node that restarts keeps up cold. */
     private static final double MIN_REQUESTS_PER_SECOND = 200;
+
+    /** Drivers that connect and prepare their statements stay below this rate. */
+    private static final long MAX_IDLE_REQUESTS_PER_SECOND = 1_000;
 
     /** The rate of client requests from which a warm-up may take all of its timeout. */
     private static final double FULL_LOAD_REQUESTS_PER_SECOND = 10_000;
@@ -90,9 +94,42 @@ public final class WarmUp {
             long deadlineNanos,
             Path scratchDirectory,
             BooleanSupplier isCancelled) {
-        BooleanSupplier isOver = () -> isCancelled.getAsBoolean() || hasPassed(deadlineNanos);
         LOGGER.info("Warming up on a scratch cluster before opening the client port");
-        boolean isLowPriority = demand.isJoining() && demand.needsCompiledCode();
+        return runScratchCluster(
+                configuration,
+                demand.isJoining() && demand.needsCompiledCode(),
+                demand.needsCompiledCode(),
+                deadlineNanos,
+                scratchDirectory,
+                isCancelled);
+    }
+
+    /**
+     * Warms up a node whose client port is open, at a low priority, for at most warm_up_timeout. It ends once the
+     * clients' requests are frequent enough to have the code compiled.
+     */
+    public static void runWhileIdle(
+            Configuration configuration,
+            Path scratchDirectory,
+            LongSupplier requestsPerSecond,
+            BooleanSupplier isCancelled) {
+        BooleanSupplier isUnneeded =
+                () -> isCancelled.getAsBoolean() || requestsPerSecond.getAsLong() > MAX_IDLE_REQUESTS_PER_SECOND;
+        if (!isUnneeded.getAsBoolean()) {
+            LOGGER.info("Warming up on a scratch cluster until the clients' load arrives");
+            long deadlineNanos = System.nanoTime() + configuration.node().warmUpTimeoutNanos();
+            var _ = runScratchCluster(configuration, true, true, deadlineNanos, scratchDirectory, isUnneeded);
+        }
+    }
+
+    private static long runScratchCluster(
+            Configuration configuration,
+            boolean isLowPriority,
+            boolean needsCompiledCode,
+            long deadlineNanos,
+            Path scratchDirectory,
+            BooleanSupplier isCancelled) {
+        BooleanSupplier isOver = () -> isCancelled.getAsBoolean() || hasPassed(deadlineNanos);
         try (var cluster = new ScratchCluster(scratchDirectory, configuration, isLowPriority)) {
             var load = new SyntheticLoad(cluster.start(deadlineNanos));
             long requestCount = load.runBatches();
@@ -101,7 +138,7 @@ public final class WarmUp {
             requestCount += runLoad(load, OUTAGE_NANOS, isOver);
             requestCount += isOver.getAsBoolean() ? 0 : runLoadUntil(load, cluster.restartNode(), isOver);
             requestCount += isOver.getAsBoolean() ? 0 : runLoadUntil(load, cluster.addNode(), isOver);
-            requestCount += demand.needsCompiledCode() ? runUntilCompiled(load, requestCount, isOver) : 0;
+            requestCount += needsCompiledCode ? runUntilCompiled(load, requestCount, isOver) : 0;
             LOGGER.info("Warmed up with {} requests", requestCount);
             return requestCount;
         } catch (TimeoutException _) {
