@@ -28,6 +28,8 @@ public final class Memtable {
     private static final int LEAVES_PER_BLOCK = 4;
 
     private final AtomicReferenceArray<@Nullable PartitionTable> tablesByRange;
+    private final PartitionArena arena = new PartitionArena();
+    private final PartitionFilter filter;
 
     /** Per table, the ranges in which it has partitions, as the words of a {@link BitSet}. */
     private final Map<Integer, long[]> rangeWordsByTable = new ConcurrentHashMap<>();
@@ -45,6 +47,7 @@ public final class Memtable {
 
     public Memtable(StorageSettings settings) {
         tablesByRange = new AtomicReferenceArray<>(settings.rangeCount());
+        filter = new PartitionFilter(settings.memtableBytes());
         editors = new Reusable<>(
                 () -> new RowTreeEditor(settings.blockBytes() / LEAVES_PER_BLOCK, settings.getMinFragmentBytes()));
     }
@@ -74,14 +77,15 @@ public final class Memtable {
         PartitionTable table = getTable(range);
         int slot = table == null ? -1 : table.findSlot(key);
         if (table != null && slot >= 0) {
-            table.replacePartition(slot, table.getPartition(slot).merge(rows, editor), maxHlcTime);
+            table.mergeRows(slot, rows, maxHlcTime, editor);
             return table;
         }
         if (table == null || table.isFull()) {
-            table = table == null ? new PartitionTable(INITIAL_TABLE_CAPACITY) : table.createLargerCopy();
+            table = table == null ? new PartitionTable(arena, INITIAL_TABLE_CAPACITY) : table.createLargerCopy();
             tablesByRange.set(range, table);
         }
-        table.insertPartition(key, MemtablePartition.create(key, rows, editor), maxHlcTime);
+        filter.addKey(key);
+        table.insertPartition(key, rows, maxHlcTime, editor);
         insertedBytes += PARTITION_OVERHEAD_BYTES + key.bytes().length + rows.length;
         recordRange(key.tableId(), range);
         return table;
@@ -144,10 +148,13 @@ public final class Memtable {
         for (int index = 0; index < tables.length; index++) {
             tables[index] =
                     tablesByRange.getPlain(Tokens.getRange(keys.get(index).token(), tablesByRange.length()));
-            sum += tables[index] == null ? 0 : tables[index].touchArrays();
+            sum += filter.mayContain(keys.get(index)) ? 1 : 0;
         }
         for (int index = 0; index < tables.length; index++) {
             sum += tables[index] == null ? 0 : tables[index].touchHomeSlot(keys.get(index));
+        }
+        for (int index = 0; index < tables.length; index++) {
+            sum += tables[index] == null ? 0 : tables[index].touchHomePartition(keys.get(index));
         }
         return sum;
     }
@@ -161,10 +168,13 @@ public final class Memtable {
     /** Returns a value that is equal to an earlier one only if the partition was not written in between. */
     public Object getVersion(PartitionKey key) {
         MemtablePartition partition = findPartition(key);
-        return partition == null ? this : partition.toStored();
+        return partition == null ? this : partition;
     }
 
     private @Nullable MemtablePartition findPartition(PartitionKey key) {
+        if (!filter.mayContain(key)) {
+            return null;
+        }
         PartitionTable table = getTable(Tokens.getRange(key.token(), tablesByRange.length()));
         int slot = table == null ? -1 : table.findSlot(key);
         return table == null || slot < 0 ? null : table.getPartition(slot);
@@ -172,7 +182,7 @@ public final class Memtable {
 
     /** Returns the estimated heap use. */
     public long getSizeBytes() {
-        return insertedBytes + grownBytes;
+        return insertedBytes + grownBytes + arena.getObsoleteBytes();
     }
 
     /**

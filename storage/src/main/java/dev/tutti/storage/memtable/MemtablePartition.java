@@ -8,52 +8,64 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One version of a partition in a memtable. Immutable. While its rows fit one leaf, as most do, the memtable stores
- * only head, so that the partition costs one cache miss and one object.
- *
- * @param head {@code token (8), key length (4), key bytes}, and then the row list if tree is null
+ * One version of a partition in a memtable. Immutable. Its <i>head</i>, array[start, end), is {@code token (8), key length
+ * (4), key bytes}, and then the row list if tree is null. While the rows fit one leaf, as most do, the {@link PartitionArena}
+ * stores only the head.
  */
-record MemtablePartition(byte[] head, @Nullable RowTree tree) {
+record MemtablePartition(byte[] array, int start, int end, @Nullable RowTree tree) {
     private static final int KEY_LENGTH = 8;
     private static final int KEY = 12;
 
+    /** For a head that fills its array. */
+    MemtablePartition(byte[] head, @Nullable RowTree tree) {
+        this(head, 0, head.length, tree);
+    }
+
     static MemtablePartition create(PartitionKey key, byte[] rows, RowTreeEditor editor) {
-        byte[] keyBytes = key.bytes();
         boolean isInline = editor.fitsLeaf(rows.length);
-        var head = new byte[KEY + keyBytes.length + (isInline ? rows.length : 0)];
-        Bytes.putLong(head, 0, key.token());
-        Bytes.putInt(head, KEY_LENGTH, keyBytes.length);
-        System.arraycopy(keyBytes, 0, head, KEY, keyBytes.length);
-        System.arraycopy(rows, 0, head, KEY + keyBytes.length, isInline ? rows.length : 0);
+        byte[] inlineRows = isInline ? rows : Bytes.EMPTY;
+        var head = new byte[getHeadLength(key, inlineRows)];
+        writeHead(key, inlineRows, head, 0);
         return new MemtablePartition(head, isInline ? null : editor.createTree(rows));
     }
 
-    /** The inverse of {@link #toStored}. */
-    static MemtablePartition fromStored(Object stored) {
-        return stored instanceof byte[] inline ? new MemtablePartition(inline, null) : (MemtablePartition) stored;
+    static int getHeadLength(PartitionKey key, byte[] rows) {
+        return KEY + key.bytes().length + rows.length;
     }
 
-    Object toStored() {
-        return tree == null ? head : this;
+    static void writeHead(PartitionKey key, byte[] rows, byte[] target, int offset) {
+        byte[] keyBytes = key.bytes();
+        Bytes.putLong(target, offset, key.token());
+        Bytes.putInt(target, offset + KEY_LENGTH, keyBytes.length);
+        System.arraycopy(keyBytes, 0, target, offset + KEY, keyBytes.length);
+        System.arraycopy(rows, 0, target, offset + KEY + keyBytes.length, rows.length);
     }
 
     private int getRowsStart() {
-        return KEY + Bytes.getInt(head, KEY_LENGTH);
+        return start + KEY + Bytes.getInt(array, start + KEY_LENGTH);
     }
 
     boolean hasKeyBytes(byte[] keyBytes) {
-        return Arrays.equals(head, KEY, getRowsStart(), keyBytes, 0, keyBytes.length);
+        return Arrays.equals(array, start + KEY, getRowsStart(), keyBytes, 0, keyBytes.length);
     }
 
     PartitionKey copyKey(int tableId) {
-        return new PartitionKey(tableId, Bytes.getLong(head, 0), Arrays.copyOfRange(head, KEY, getRowsStart()));
+        return new PartitionKey(
+                tableId, Bytes.getLong(array, start), Arrays.copyOfRange(array, start + KEY, getRowsStart()));
     }
 
+    /** Loads both ends of the head into the processor's cache, and returns a value that depends on them. */
+    int touchHead() {
+        return array[start] + array[end - 1];
+    }
+
+    /** Returns a partition whose head fills its array. */
     MemtablePartition merge(byte[] update, RowTreeEditor editor) {
         if (tree != null) {
-            return new MemtablePartition(head, editor.mergeTree(tree, update));
+            return new MemtablePartition(array, editor.mergeTree(tree, update));
         }
-        int rowsStart = getRowsStart();
+        byte[] head = end - start == array.length ? array : Arrays.copyOfRange(array, start, end);
+        int rowsStart = getRowsStart() - start;
         byte[] merged = editor.mergeRows(head, rowsStart, update, 0, update.length);
         if (editor.fitsLeaf(merged.length - rowsStart)) {
             return new MemtablePartition(merged, null);
@@ -63,6 +75,6 @@ record MemtablePartition(byte[] head, @Nullable RowTree tree) {
     }
 
     RowChunks openChunks() {
-        return tree == null ? new SingleChunk(head, getRowsStart()) : tree.openChunks();
+        return tree == null ? new SingleChunk(array, getRowsStart(), end) : tree.openChunks();
     }
 }

@@ -33,6 +33,9 @@ public final class MemtableScan implements PartitionIterator {
     private @Nullable MemtablePartition partition;
     private @Nullable RowChunks chunks;
 
+    /** Never read. It keeps the compiler from removing the loads of {@link #sortNextRange}. */
+    int prefetchSink;
+
     MemtableScan(Memtable memtable, KeySelection selection) {
         retainedMemtable = memtable;
         this.selection = selection;
@@ -94,13 +97,18 @@ public final class MemtableScan implements PartitionIterator {
         if (table == null) {
             return true;
         }
-        var entries = new ArrayList<Entry>();
-        table.forEachPartition(tableId, selection, candidate -> {
+        List<MemtablePartition> candidates = table.findPartitions(tableId, selection);
+        // The heads are in the order of their writes. A short loop lets the CPU overlap their cache misses.
+        for (MemtablePartition candidate : candidates) {
+            prefetchSink += candidate.touchHead();
+        }
+        var entries = new ArrayList<Entry>(candidates.size());
+        for (MemtablePartition candidate : candidates) {
             PartitionKey key = candidate.copyKey(tableId);
             if (selection.includes(key)) {
                 entries.add(new Entry(key, candidate));
             }
-        });
+        }
         entries.sort((first, second) -> second.key().compareTo(first.key()));
         sortedEntries = entries;
         return true;

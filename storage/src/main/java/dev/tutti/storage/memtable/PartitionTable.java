@@ -3,35 +3,41 @@ package dev.tutti.storage.memtable;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.storage.rows.KeyHash;
 import dev.tutti.storage.rows.KeySelection;
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.Consumer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
- * A fixed-size hash table with linear probing and without removal. The loop writes; another thread sees at least what
- * was written before its task was submitted.
+ * A fixed-size hash table of addresses in a {@link PartitionArena}, with linear probing and without removal. The loop
+ * writes; another thread sees at least what was written before its task was submitted.
  */
 final class PartitionTable {
-    /**
-     * Two words per slot, in one cache line: a tag with the table id in the high half and the key's hash in the low
-     * half, then the partition's greatest HLC time.
-     */
-    private final long[] slotWords;
+    // The words of a slot. A tag has the table id in the high half and the key's hash in the low half.
+    private static final int TAG = 0;
+    private static final int MAX_HLC_TIME = 1;
 
-    /** See {@link MemtablePartition#toStored}. Storing a partition publishes its tag. */
-    private final AtomicReferenceArray<@Nullable Object> partitions;
+    /** Storing it publishes the slot and its partition. */
+    private static final int ADDRESS = 2;
 
+    private static final int SLOT_WORD_COUNT = 3;
+    private static final long NO_ADDRESS = 0;
+    private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
+
+    private final PartitionArena arena;
+    private final long[] words;
+    private final int capacity;
     private int size;
 
     /** The estimated heap use of the partitions. Confined to the loop. */
     long sizeBytes;
 
     /** @param capacity a power of two */
-    PartitionTable(int capacity) {
-        slotWords = new long[2 * capacity];
-        partitions = new AtomicReferenceArray<>(capacity);
+    PartitionTable(PartitionArena arena, int capacity) {
+        this.arena = arena;
+        this.capacity = capacity;
+        words = new long[SLOT_WORD_COUNT * capacity];
     }
 
     private static long computeTag(PartitionKey key) {
@@ -41,64 +47,58 @@ final class PartitionTable {
     /** Returns the partition's slot, or a negative value. */
     int findSlot(PartitionKey key) {
         long tag = computeTag(key);
-        int mask = partitions.length() - 1;
-        for (int slot = (int) tag & mask; ; slot = (slot + 1) & mask) {
-            Object stored = partitions.getAcquire(slot);
-            if (stored == null) {
-                return -1;
-            }
-            if (slotWords[2 * slot] == tag
-                    && MemtablePartition.fromStored(stored).hasKeyBytes(key.bytes())) {
+        for (int slot = getHomeSlot(tag); getAddress(slot) != NO_ADDRESS; slot = getNextSlot(slot)) {
+            if (getWord(slot, TAG) == tag && getPartition(slot).hasKeyBytes(key.bytes())) {
                 return slot;
             }
         }
+        return -1;
     }
 
-    int touchArrays() {
-        return slotWords.length + partitions.length();
-    }
-
+    /** The two touch methods load a level of {@link #findSlot} into the processor's cache, and return a value that depends on it. */
     long touchHomeSlot(PartitionKey key) {
-        int slot = (int) computeTag(key) & (partitions.length() - 1);
-        return slotWords[2 * slot] + (partitions.getPlain(slot) instanceof byte[] inline ? inline.length : 0);
+        int slot = getHomeSlot(computeTag(key));
+        return getWord(slot, TAG) + getWord(slot, ADDRESS);
+    }
+
+    int touchHomePartition(PartitionKey key) {
+        long tag = computeTag(key);
+        long address = getWord(getHomeSlot(tag), ADDRESS);
+        return address != NO_ADDRESS && getWord(getHomeSlot(tag), TAG) == tag ? arena.touchPartition(address) : 0;
     }
 
     MemtablePartition getPartition(int slot) {
-        return MemtablePartition.fromStored(Objects.requireNonNull(partitions.getAcquire(slot)));
+        return arena.getPartition(getAddress(slot));
     }
 
-    void replacePartition(int slot, MemtablePartition partition, long writeHlcTime) {
-        slotWords[2 * slot + 1] = Math.max(slotWords[2 * slot + 1], writeHlcTime);
-        partitions.setRelease(slot, partition.toStored());
+    void mergeRows(int slot, byte[] rows, long writeHlcTime, RowTreeEditor editor) {
+        long maxHlcTime = Math.max(getWord(slot, MAX_HLC_TIME), writeHlcTime);
+        setSlot(slot, getWord(slot, TAG), maxHlcTime, arena.mergeRows(getAddress(slot), rows, editor));
     }
 
     boolean isFull() {
-        return 3 * size >= 2 * partitions.length();
+        return 3 * size >= 2 * capacity;
     }
 
-    void insertPartition(PartitionKey key, MemtablePartition partition, long maxHlcTime) {
-        insertStored(computeTag(key), maxHlcTime, partition.toStored());
+    void insertPartition(PartitionKey key, byte[] rows, long maxHlcTime, RowTreeEditor editor) {
+        insertAddress(computeTag(key), maxHlcTime, arena.addPartition(key, rows, editor));
     }
 
-    private void insertStored(long tag, long maxHlcTime, Object stored) {
-        int mask = partitions.length() - 1;
-        int slot = (int) tag & mask;
-        while (partitions.getPlain(slot) != null) {
-            slot = (slot + 1) & mask;
+    private void insertAddress(long tag, long maxHlcTime, long address) {
+        int slot = getHomeSlot(tag);
+        while (getWord(slot, ADDRESS) != NO_ADDRESS) {
+            slot = getNextSlot(slot);
         }
-        slotWords[2 * slot] = tag;
-        slotWords[2 * slot + 1] = maxHlcTime;
-        partitions.setRelease(slot, stored);
+        setSlot(slot, tag, maxHlcTime, address);
         size++;
     }
 
     PartitionTable createLargerCopy() {
-        var copy = new PartitionTable(2 * partitions.length());
+        var copy = new PartitionTable(arena, 2 * capacity);
         copy.sizeBytes = sizeBytes;
-        for (int slot = 0; slot < partitions.length(); slot++) {
-            Object stored = partitions.getPlain(slot);
-            if (stored != null) {
-                copy.insertStored(slotWords[2 * slot], slotWords[2 * slot + 1], stored);
+        for (int slot = 0; slot < capacity; slot++) {
+            if (getWord(slot, ADDRESS) != NO_ADDRESS) {
+                copy.insertAddress(getWord(slot, TAG), getWord(slot, MAX_HLC_TIME), getWord(slot, ADDRESS));
             }
         }
         return copy;
@@ -106,28 +106,51 @@ final class PartitionTable {
 
     /** Passes the table id of every partition that may have a selected HLC time, without touching the partitions. */
     void forEachTableId(KeySelection selection, IntConsumer action) {
-        for (int slot = 0; slot < partitions.length(); slot++) {
+        for (int slot = 0; slot < capacity; slot++) {
             if (isSelected(slot, selection)) {
                 action.accept(getTableId(slot));
             }
         }
     }
 
-    /** Passes the partitions of a table that may have a selected HLC time, without touching the others. */
-    void forEachPartition(int tableId, KeySelection selection, Consumer<MemtablePartition> action) {
-        for (int slot = 0; slot < partitions.length(); slot++) {
+    /** Returns the partitions of a table that may have a selected HLC time, without touching the others. */
+    List<MemtablePartition> findPartitions(int tableId, KeySelection selection) {
+        var partitions = new ArrayList<MemtablePartition>();
+        for (int slot = 0; slot < capacity; slot++) {
             if (isSelected(slot, selection) && getTableId(slot) == tableId) {
-                action.accept(getPartition(slot));
+                partitions.add(getPartition(slot));
             }
         }
+        return partitions;
     }
 
-    /** The HLC time is tested first, since most scans are of recent writes and it saves loading the reference. */
     private boolean isSelected(int slot, KeySelection selection) {
-        return selection.includesHlcTime(slotWords[2 * slot + 1]) && partitions.getAcquire(slot) != null;
+        return selection.includesHlcTime(getWord(slot, MAX_HLC_TIME)) && getAddress(slot) != NO_ADDRESS;
     }
 
     private int getTableId(int slot) {
-        return (int) (slotWords[2 * slot] >>> Integer.SIZE);
+        return (int) (getWord(slot, TAG) >>> Integer.SIZE);
+    }
+
+    private int getHomeSlot(long tag) {
+        return (int) tag & (capacity - 1);
+    }
+
+    private int getNextSlot(int slot) {
+        return (slot + 1) & (capacity - 1);
+    }
+
+    private long getWord(int slot, int field) {
+        return words[SLOT_WORD_COUNT * slot + field];
+    }
+
+    private long getAddress(int slot) {
+        return (long) WORDS.getAcquire(words, SLOT_WORD_COUNT * slot + ADDRESS);
+    }
+
+    private void setSlot(int slot, long tag, long maxHlcTime, long address) {
+        words[SLOT_WORD_COUNT * slot + TAG] = tag;
+        words[SLOT_WORD_COUNT * slot + MAX_HLC_TIME] = maxHlcTime;
+        WORDS.setRelease(words, SLOT_WORD_COUNT * slot + ADDRESS, address);
     }
 }
