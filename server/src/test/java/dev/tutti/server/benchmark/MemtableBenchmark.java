@@ -20,7 +20,7 @@ public final class MemtableBenchmark {
     private static final long HEAP_BYTES = 400L << 20;
     private static final int BATCH_SIZE = 4096;
     private static final int WRITES_PER_FRAME = 4;
-    private static final int WRITES_PER_ROUND = 512 * BATCH_SIZE;
+    private static final int WRITES_PER_ROUND = 256 * BATCH_SIZE;
     private static final int ROUND_COUNT = 4;
     private static final com.sun.management.ThreadMXBean THREADS =
             (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();

@@ -49,6 +49,7 @@ public final class NodeLog {
     /** Each shard's part of frame. */
     private final ShardLog.@Nullable Commit[] commits;
 
+    private int frameRecordCount;
     private boolean isWaitingForSegment;
     private boolean endsWithRecords;
     private int attachedShardCount;
@@ -120,8 +121,7 @@ public final class NodeLog {
 
     private void collectFrame() {
         frame.clear().reserve(LogLayout.HEADER_BYTES);
-        int recordCount = 0;
-        long lastSubmitNanos = 0;
+        frameRecordCount = 0;
         for (ShardLog.Batch batch = batches.peek(); batch != null && !isFrameFull(); batch = batches.peek()) {
             ShardLog owner = batch.getOwner();
             ShardLog.Commit commit = commits[owner.getShard()];
@@ -135,11 +135,9 @@ public final class NodeLog {
             FramePayload.writeSection(frame, owner.getShard(), batch.records);
             commit.recordCount += batch.records.size();
             commit.sizeBytes += batch.sizeBytes;
-            recordCount += batch.records.size();
-            lastSubmitNanos = batch.submitNanos;
+            frameRecordCount += batch.records.size();
         }
-        pacer.recordFrame(recordCount, frame.length(), loop.getClock().getMonotonicNanos() - lastSubmitNanos);
-        endsWithRecords = recordCount > 0;
+        endsWithRecords = frameRecordCount > 0;
     }
 
     private boolean isFrameFull() {
@@ -195,7 +193,7 @@ public final class NodeLog {
             syncedPositions.recordPosition(endPosition);
         }
         long delayNanos =
-                isFrameFull() ? 0 : pacer.recordSync(startNanos, loop.getClock().getMonotonicNanos());
+                isFrameFull() ? 0 : pacer.recordSync(frameRecordCount, startNanos, loop.getClock().getMonotonicNanos());
         if (delayNanos > 0) {
             loop.schedule(delayNanos, commitTask);
         } else {

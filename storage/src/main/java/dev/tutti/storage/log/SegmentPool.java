@@ -6,7 +6,6 @@ import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.storage.task.StorageTasks;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
@@ -31,6 +30,10 @@ final class SegmentPool {
     /** Consecutive segments, from the one that holds the log's end. */
     private final NavigableMap<Long, FileHandle> openSegments = new TreeMap<>();
 
+    /** The last result of {@link #acquireSegments}, which thousands of consecutive frames share. */
+    private @Nullable List<FileHandle> acquiredHandles;
+
+    private long firstAcquiredSegment;
     private long nextSegmentToOpen;
     private long lastRequiredSegment;
     private long firstLiveSegment;
@@ -63,15 +66,21 @@ final class SegmentPool {
     @Nullable
     List<FileHandle> acquireSegments(long startPosition, long endPosition) {
         long firstSegment = layout.getSegment(startPosition);
+        if (acquiredHandles != null
+                && firstSegment == firstAcquiredSegment
+                && layout.getSegment(endPosition) == lastRequiredSegment) {
+            return acquiredHandles;
+        }
         while (!openSegments.isEmpty() && openSegments.firstKey() < firstSegment) {
             tasks.runCleanup(openSegments.pollFirstEntry().getValue());
         }
         lastRequiredSegment = layout.getSegment(endPosition);
         prepareNextSegment();
-        return lastRequiredSegment < nextSegmentToOpen
-                ? new ArrayList<>(
-                        openSegments.headMap(lastRequiredSegment, true).values())
+        firstAcquiredSegment = firstSegment;
+        acquiredHandles = lastRequiredSegment < nextSegmentToOpen
+                ? List.copyOf(openSegments.headMap(lastRequiredSegment, true).values())
                 : null;
+        return acquiredHandles;
     }
 
     /** Declares that every manifest durably starts replay at or after replayPosition. */

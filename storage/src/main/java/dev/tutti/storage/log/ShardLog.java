@@ -32,13 +32,12 @@ public final class ShardLog {
 
     /** Consecutive records, which one frame takes together. Immutable once submitted. */
     final class Batch {
-        final List<LogRecord> records = new ArrayList<>();
+        final List<LogRecord> records = new ArrayList<>(INITIAL_BATCH_CAPACITY);
 
         /** Whether it must not share a frame with an earlier batch. */
         final boolean startsFrame = mustStartFrame;
 
         int sizeBytes;
-        long submitNanos;
 
         ShardLog getOwner() {
             return ShardLog.this;
@@ -65,6 +64,9 @@ public final class ShardLog {
     }
 
     private record Barrier(long recordCount, CompletableFuture<Void> future) {}
+
+    /** Below saturation, an iteration appends one or two records. */
+    private static final int INITIAL_BATCH_CAPACITY = 2;
 
     /** A batch of this size takes no further record. */
     private static final int MAX_BATCH_BYTES = 1 << 20;
@@ -184,7 +186,6 @@ public final class ShardLog {
             Batch batch = heldBatches.remove();
             submittedBytes += batch.sizeBytes;
             nextSubmitNanos = nowNanos + applier.computePauseNanos(batch.sizeBytes);
-            batch.submitNanos = nowNanos;
             nodeLog.submit(batch);
         }
         scheduleSubmit();

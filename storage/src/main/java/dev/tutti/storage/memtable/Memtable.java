@@ -148,7 +148,6 @@ public final class Memtable {
         for (int index = 0; index < tables.length; index++) {
             tables[index] =
                     tablesByRange.getPlain(Tokens.getRange(keys.get(index).token(), tablesByRange.length()));
-            sum += filter.mayContain(keys.get(index)) ? 1 : 0;
         }
         for (int index = 0; index < tables.length; index++) {
             sum += tables[index] == null ? 0 : tables[index].touchHomeSlot(keys.get(index));

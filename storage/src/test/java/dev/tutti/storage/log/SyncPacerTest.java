@@ -19,22 +19,38 @@ class SyncPacerTest {
 
     @Test
     void delaysOnlyConcurrentWritesOnHealthyDisk() {
-        assertThat(runFrames(1, 100, 0)).isZero();
-        assertThat(runFrames(100, 10_000, 0)).isEqualTo(MIN_INTERVAL_NANOS);
+        assertThat(runSync(1, SYNC_NANOS)).isEqualTo(SYNC_NANOS);
+        assertThat(runSync(100, SYNC_NANOS)).isEqualTo(MIN_INTERVAL_NANOS);
     }
 
     @Test
-    void waitsLongerForSmallFramesOnlyWhileWritesKeepArriving() {
-        assertThat(runFrames(10, 1_000, 30_000)).isEqualTo(MILLISECOND);
-        assertThat(runFrames(10, 1_000, 350_000)).isEqualTo(MIN_INTERVAL_NANOS);
+    void keepsMinIntervalAfterSyncsHaveQueuedBehindReads() {
+        for (int burst = 0; burst < 20; burst++) {
+            for (int count = 0; count < 50; count++) {
+                runSync(100, 8 * MILLISECOND);
+            }
+            for (int count = 0; count < 500; count++) {
+                assertThat(runSync(10, SYNC_NANOS)).isEqualTo(MIN_INTERVAL_NANOS);
+            }
+        }
     }
 
-    /** Returns the interval after many such frames. */
-    private long runFrames(int recordCount, int frameBytes, long quietNanos) {
-        for (int count = 0; count < 100; count++) {
-            pacer.recordFrame(recordCount, frameBytes, quietNanos);
+    @Test
+    void keepsMinIntervalDespiteOccasionalStalls() {
+        for (int stall = 0; stall < 100; stall++) {
+            runSync(100, 8 * MILLISECOND);
+            for (int count = 0; count < 1_000; count++) {
+                assertThat(runSync(10, SYNC_NANOS)).isEqualTo(MIN_INTERVAL_NANOS);
+            }
         }
-        return pacer.recordSync(nowNanos, nowNanos + SYNC_NANOS) + SYNC_NANOS;
+    }
+
+    /** Returns the time from the start of this sync to that of the next. */
+    private long runSync(int recordCount, long durationNanos) {
+        long intervalNanos =
+                durationNanos + Math.max(0, pacer.recordSync(recordCount, nowNanos, nowNanos + durationNanos));
+        nowNanos += intervalNanos;
+        return intervalNanos;
     }
 
     @Test
@@ -64,8 +80,7 @@ class SyncPacerTest {
             period = nowNanos / QUOTA_PERIOD_NANOS;
             nowNanos += SYNC_NANOS;
             durations.add(nowNanos - startNanos);
-            pacer.recordFrame(100, 10_000, 0);
-            nowNanos += Math.max(0, pacer.recordSync(startNanos, nowNanos));
+            nowNanos += Math.max(0, pacer.recordSync(100, startNanos, nowNanos));
         }
         return durations;
     }
