@@ -9,6 +9,10 @@ import dev.tutti.core.runtime.FileSystem;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
@@ -24,8 +28,11 @@ import org.jspecify.annotations.Nullable;
  * entry identifies the format and the kernel's boot.
  */
 public final class DiskMarker implements Closeable {
+    /** An open marker's file has at least this size, without holes. */
+    public static final int INITIAL_FILE_BYTES = 4096;
+
     private static final int SLOT_BYTES = 2 * Long.BYTES;
-    private static final int INITIAL_FILE_BYTES = 4096;
+    private static final VarHandle MAPPED_LONGS = MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final String ROLLBACK_SLOT = "rollback";
     private static final String STARTED_ELSEWHERE_SLOT = "started-elsewhere";
 
@@ -52,17 +59,25 @@ public final class DiskMarker implements Closeable {
 
         /** @throws UncheckedIOException if the file cannot be written, upon which the node must stop */
         public void setValue(long newValue) {
-            if (!hasValue(newValue)) {
+            if (hasValue(newValue)) {
+                return;
+            }
+            ByteBuffer mapped = mapping;
+            if (value.isPresent() && mapped != null && offset + SLOT_BYTES <= mapped.capacity()) {
+                // One aligned store, which the end of the process cannot tear.
+                MAPPED_LONGS.setVolatile(mapped, (int) offset + Long.BYTES, newValue);
+            } else {
                 Bytes.putLong(content, Long.BYTES, newValue);
                 writeBytes(offset, content);
-                value = OptionalLong.of(newValue);
             }
+            value = OptionalLong.of(newValue);
         }
     }
 
     private final @Nullable FileHandle handle;
     private final Map<Long, Slot> slotsByNameHash = new HashMap<>();
     private int nextOffset;
+    private volatile @Nullable ByteBuffer mapping;
 
     private DiskMarker(@Nullable FileHandle handle) {
         this.handle = handle;
@@ -91,6 +106,15 @@ public final class DiskMarker implements Closeable {
             handle.close();
             throw e instanceof UncheckedIOException unchecked ? unchecked.getCause() : (IOException) e;
         }
+    }
+
+    /**
+     * Lets the first slots change their values without a system call, which would precede each log frame's acknowledgements.
+     *
+     * @param newMapping a shared memory mapping of the start of the file
+     */
+    public void setMapping(ByteBuffer newMapping) {
+        mapping = newMapping;
     }
 
     /** Erases the values of any other disk. Call it before any value is read. */
@@ -146,6 +170,7 @@ public final class DiskMarker implements Closeable {
 
     @Override
     public void close() throws IOException {
+        mapping = null;
         if (handle != null) {
             handle.close();
         }

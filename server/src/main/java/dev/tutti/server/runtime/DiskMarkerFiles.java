@@ -6,9 +6,11 @@ import dev.tutti.cluster.marker.DiskMarker;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.runtime.FileSystem;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -49,12 +51,22 @@ public final class DiskMarkerFiles {
                         markerDirectory, "its file system has type=" + type + ", but must be tmpfs or ramfs");
             }
             requirePrivateDirectory(directory);
-            return DiskMarker.open(fileSystem, file, kernelBootId);
+            DiskMarker marker = DiskMarker.open(fileSystem, file, kernelBootId);
+            mapMarker(marker, file);
+            return marker;
         } catch (IOException e) {
             if (hasMarker) {
                 throw new IOException("cannot update the disk marker " + file + "; fix that, or delete it: " + e, e);
             }
             return runWithoutMarker(markerDirectory, e.toString());
+        }
+    }
+
+    private static void mapMarker(DiskMarker marker, Path file) {
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+            marker.setMapping(channel.map(FileChannel.MapMode.READ_WRITE, 0, DiskMarker.INITIAL_FILE_BYTES));
+        } catch (IOException e) {
+            LOGGER.debug("Cannot map the disk marker {}, so each update is a system call: {}", file, e.toString());
         }
     }
 

@@ -51,6 +51,21 @@ class DiskMarkerFilesTest {
     }
 
     @Test
+    void keepsLastValueOfSlotsWithinAndBeyondMapping() throws IOException {
+        int slotCount = 300;
+        for (long base : new long[] {0, 1_000}) {
+            try (DiskMarker marker = DiskMarkerFiles.openMarker(fileSystem, directory, "127.0.0.1", directory)) {
+                for (int index = 0; index < slotCount; index++) {
+                    DiskMarker.Slot slot = marker.getSlot("slot-" + index);
+                    assertThat(slot.getValue()).isEqualTo(base == 0 ? OptionalLong.empty() : OptionalLong.of(index));
+                    slot.setValue(-1);
+                    slot.setValue(base + index);
+                }
+            }
+        }
+    }
+
+    @Test
     void runsWithoutMarkerThatCannotBeCreated() throws IOException {
         Path file = Files.createFile(directory.resolve("file"));
 

@@ -67,6 +67,7 @@ final class WriteService implements ShardLog.Applier {
     private final Supplier<CompactionPlanner> planner;
     private final ShardLog log;
     private final SortedMap<String, byte[]> state;
+    private final List<PartitionKey> prefetchedKeys = new ArrayList<>();
     private Memtable memtable;
     private long memtableStartPosition;
     private long memtablePayloadBytes;
@@ -116,7 +117,7 @@ final class WriteService implements ShardLog.Applier {
     /** Applying a write is a chain of cache misses. A short loop of independent loads lets the CPU overlap them. */
     @Override
     public void prefetch(List<LogRecord> records) {
-        var keys = new ArrayList<PartitionKey>(records.size());
+        List<PartitionKey> keys = prefetchedKeys;
         for (int index = 0; index < records.size(); index++) {
             if (records.get(index) instanceof LogRecord.Write(Mutation mutation)) {
                 keys.add(mutation.key());
@@ -125,6 +126,7 @@ final class WriteService implements ShardLog.Applier {
         cache.prefetchRows(keys);
         maxHlcTimes.prefetch(keys);
         prefetchSink += memtable.prefetch(keys);
+        keys.clear();
     }
 
     @Override

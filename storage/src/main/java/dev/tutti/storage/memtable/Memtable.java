@@ -35,6 +35,7 @@ public final class Memtable {
     private final Map<Integer, long[]> rangeWordsByTable = new ConcurrentHashMap<>();
 
     private final Reusable<RowTreeEditor> editors;
+    private final Reusable<AtomCursor> atoms = new Reusable<>(AtomCursor::new);
     private final Long2LongHashMap minTimestampsByTable = new Long2LongHashMap(Long.MAX_VALUE);
 
     /** The size of each partition's key and first write. */
@@ -61,7 +62,7 @@ public final class Memtable {
         }
         RowTreeEditor editor = editors.get();
         long previousGrownBytes = editor.getGrownBytes();
-        long maxHlcTime = recordTimes(key.tableId(), rows);
+        long maxHlcTime = recordTimes(key.tableId(), rows, atoms.get());
         long previousSizeBytes = getSizeBytes();
         PartitionTable table = addRows(key, rows, maxHlcTime, editor);
         grownBytes += editor.getGrownBytes() - previousGrownBytes;
@@ -112,10 +113,9 @@ public final class Memtable {
     }
 
     /** Lowers the table's least timestamp, and returns the greatest HLC time of the rows. */
-    private long recordTimes(int tableId, byte[] rows) {
+    private long recordTimes(int tableId, byte[] rows, AtomCursor atom) {
         long maxHlcTime = Long.MIN_VALUE;
         long minTimestamp = minTimestampsByTable.get(tableId);
-        var atom = new AtomCursor();
         for (RowCursor row = new RowCursor().reset(rows); row.next(); ) {
             for (boolean hasAtom = atom.reset(row).next(); hasAtom; hasAtom = atom.nextDistinct()) {
                 maxHlcTime = Math.max(maxHlcTime, atom.hlcTime());
@@ -143,17 +143,14 @@ public final class Memtable {
      * Loads what {@link #apply} will probably need into the processor's cache, and returns a value that depends on it.
      */
     public long prefetch(List<PartitionKey> keys) {
-        var tables = new PartitionTable[keys.size()];
         long sum = 0;
-        for (int index = 0; index < tables.length; index++) {
-            tables[index] =
-                    tablesByRange.getPlain(Tokens.getRange(keys.get(index).token(), tablesByRange.length()));
+        for (int index = 0; index < keys.size(); index++) {
+            PartitionTable table = findTable(keys.get(index));
+            sum += table == null ? 0 : table.touchHomeSlot(keys.get(index));
         }
-        for (int index = 0; index < tables.length; index++) {
-            sum += tables[index] == null ? 0 : tables[index].touchHomeSlot(keys.get(index));
-        }
-        for (int index = 0; index < tables.length; index++) {
-            sum += tables[index] == null ? 0 : tables[index].touchHomePartition(keys.get(index));
+        for (int index = 0; index < keys.size(); index++) {
+            PartitionTable table = findTable(keys.get(index));
+            sum += table == null ? 0 : table.touchHomePartition(keys.get(index));
         }
         return sum;
     }
@@ -174,9 +171,13 @@ public final class Memtable {
         if (!filter.mayContain(key)) {
             return null;
         }
-        PartitionTable table = getTable(Tokens.getRange(key.token(), tablesByRange.length()));
+        PartitionTable table = findTable(key);
         int slot = table == null ? -1 : table.findSlot(key);
         return table == null || slot < 0 ? null : table.getPartition(slot);
+    }
+
+    private @Nullable PartitionTable findTable(PartitionKey key) {
+        return getTable(Tokens.getRange(key.token(), tablesByRange.length()));
     }
 
     /** Returns the estimated heap use. */
