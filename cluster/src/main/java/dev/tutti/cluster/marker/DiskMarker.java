@@ -32,7 +32,8 @@ public final class DiskMarker implements Closeable {
     public static final int INITIAL_FILE_BYTES = 4096;
 
     private static final int SLOT_BYTES = 2 * Long.BYTES;
-    private static final VarHandle MAPPED_LONGS = MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle MAPPED_LONGS =
+            MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final String ROLLBACK_SLOT = "rollback";
     private static final String STARTED_ELSEWHERE_SLOT = "started-elsewhere";
 

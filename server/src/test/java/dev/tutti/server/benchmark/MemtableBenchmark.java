@@ -72,10 +72,12 @@ public final class MemtableBenchmark {
                     Stream.generate(rows::createWrite).limit(BATCH_SIZE).toList();
             List<PartitionKey> writtenKeys = writes.stream().map(Mutation::key).toList();
             writeCost.measureStep(() -> applyWrites(writes, writtenKeys));
-            List<PartitionKey> readKeys = Stream.generate(() -> rows.createPointRead().key())
+            List<PartitionKey> readKeys = Stream.generate(
+                            () -> rows.createPointRead().key())
                     .limit(BATCH_SIZE)
                     .toList();
-            lookupCost.measureStep(() -> readKeys.forEach(key -> resultSink += memtable.openSnapshot(key) == null ? 0 : 1));
+            lookupCost.measureStep(
+                    () -> readKeys.forEach(key -> resultSink += memtable.openSnapshot(key) == null ? 0 : 1));
             if (memtable.getSizeBytes() >= settings.memtableBytes()) {
                 scanCost.measureStep(this::scanMemtable);
                 memtable = new Memtable(settings);
@@ -84,7 +86,11 @@ public final class MemtableBenchmark {
         }
         System.out.printf(
                 "write %s; lookup %s; scan %s; other threads %d ns; %d flushes%n",
-                writeCost, lookupCost, scanCost, (getOtherThreadsCpuNanos() - startNanos) / WRITES_PER_ROUND, flushCount);
+                writeCost,
+                lookupCost,
+                scanCost,
+                (getOtherThreadsCpuNanos() - startNanos) / WRITES_PER_ROUND,
+                flushCount);
     }
 
     private void applyWrites(List<Mutation> writes, List<PartitionKey> keys) {

@@ -192,8 +192,9 @@ public final class NodeLog {
         if (endsWithRecords) {
             syncedPositions.recordPosition(endPosition);
         }
-        long delayNanos =
-                isFrameFull() ? 0 : pacer.recordSync(frameRecordCount, startNanos, loop.getClock().getMonotonicNanos());
+        long delayNanos = isFrameFull()
+                ? 0
+                : pacer.recordSync(frameRecordCount, startNanos, loop.getClock().getMonotonicNanos());
         if (delayNanos > 0) {
             loop.schedule(delayNanos, commitTask);
         } else {

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * (4), key bytes}, and then the row list if tree is null. While the rows fit one leaf, as most do, the {@link PartitionArena}
  * stores only the head.
  */
-record MemtablePartition(byte[] array, int start, int end, @Nullable RowTree tree) {
+record MemtablePartition(
+        byte[] array, int start, int end, @Nullable RowTree tree) {
     private static final int KEY_LENGTH = 8;
     private static final int KEY = 12;
 
