@@ -59,6 +59,7 @@
 - [Logged batches](design/logged-batches.md)
 - [Logins by a whole fleet](design/login-storms.md)
 - [The memory budget](design/memory-budget.md)
+- [A memtable without an object per partition](design/memtable-arena.md)
 - [A merge's memory must not grow with its inputs](design/merge-memory.md)
 - [The metadata log](design/metadata-log.md)
 - [Native protocol v5](design/native-protocol-v5.md)
@@ -100,6 +101,7 @@
 - [The cost of a statement outside its replicas](design/statement-overhead.md)
 - [A status that says whether clients are served](design/status.md)
 - [The storage engine's memory structures](design/storage-engine.md)
+- [The interval between the log's syncs](design/sync-interval.md)
 - [Largest partitions and busiest clients](design/top-usage.md)
 - [Query tracing](design/tracing.md)
 - [Monitoring that tells the truth](design/truthful-monitoring.md)

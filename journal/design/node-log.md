@@ -40,6 +40,8 @@ nothing**; it also lowers the sync rates. The last line of each group shows what
 
 ## Padding
 
+The fill interval of this section has since been removed, and the rule for stalls of the next one narrowed; see [the interval between syncs](sync-interval.md).
+
 One log still wrote 3.2 times its payload.
 
 **512-byte frames.** The JDK's direct I/O takes only multiples of the file system's block, so the log calls `pwrite` itself.
