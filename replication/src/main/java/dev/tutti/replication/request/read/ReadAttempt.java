@@ -16,6 +16,7 @@ import dev.tutti.replication.request.attempt.Attempt;
 import dev.tutti.replication.request.attempt.AttemptTable;
 import dev.tutti.replication.request.routing.CoordinatorPeer;
 import dev.tutti.replication.request.routing.Route;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Asks as few replicas as the consistency level needs, best first, and replaces those that refuse or are slow. */
@@ -71,6 +72,13 @@ abstract class ReadAttempt extends Attempt {
 
     final Mutation.Times computeTimes(byte[] rows) {
         return new Mutation(command.key(), rows).computeTimes();
+    }
+
+    /** Returns whether a replica that lacks a write with hlcTime may still get it from that write's coordinator. */
+    final boolean mayBeInFlight(long hlcTime) {
+        long ageMicros =
+                context.shard.cluster().getTimeService().getClusterClock().getMicros() - hlcTime;
+        return ageMicros < TimeUnit.NANOSECONDS.toMicros(context.timeoutNanos);
     }
 
     final void start() {
@@ -165,11 +173,12 @@ abstract class ReadAttempt extends Attempt {
         }
     }
 
-    /** A cold, unresponsive or bootstrapping replica would add load and answer later than the slow one. */
+    /** A cold, stale, unresponsive or bootstrapping replica would add load and answer later than the slow one. */
     private boolean mayAnswerSooner(int spareMask, long nowNanos) {
         int slot = selectReplica(spareMask, nowNanos);
         CoordinatorPeer.Rank rank = getRank(slot, nowNanos);
         return (route.retainedMask & (1 << slot)) != 0
+                && rank != CoordinatorPeer.Rank.STALE
                 && rank != CoordinatorPeer.Rank.NOT_SERVING
                 && rank != CoordinatorPeer.Rank.UNRESPONSIVE;
     }
@@ -190,9 +199,10 @@ abstract class ReadAttempt extends Attempt {
         for (int mask = candidateMask; mask != 0; mask &= mask - 1) {
             int slot = Integer.numberOfTrailingZeros(mask);
             long moveCost = (route.retainedMask & (1 << slot)) == 0 ? 1L << Integer.SIZE : 0;
-            long cost = ((long) getRank(slot, nowNanos).ordinal() << (Integer.SIZE + 1))
+            CoordinatorPeer.Rank rank = getRank(slot, nowNanos);
+            long cost = ((long) rank.ordinal() << (Integer.SIZE + 1))
                     + moveCost
-                    + route.peers[slot].distance;
+                    + route.peers[slot].getCostWithinRank(rank, nowNanos);
             if (cost < bestCost) {
                 bestSlot = slot;
                 bestCost = cost;

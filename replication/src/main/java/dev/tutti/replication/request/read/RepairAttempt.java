@@ -1,5 +1,6 @@
 package dev.tutti.replication.request.read;
 
+import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.replication.replica.ReplicaRead;
@@ -11,12 +12,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /**
  * The second phase of a read whose answers differed: holds the merged answer back until enough replicas have it, so
  * that no later read goes backwards. The difference is usually a write in flight, so a replica is first asked
  * whether it has applied what it lacked, after its admitted writes are visible; only if not does it pull the partition.
+ * A replica that lacked an older write ranks as stale, so it pulls only if no other replica completes the quorum.
  */
 final class RepairAttempt extends ReadAttempt {
     /** A replica seeks each row that it is asked about, which beyond this count costs more than the original read. */
@@ -64,6 +65,20 @@ final class RepairAttempt extends ReadAttempt {
         fetchedMask = fetch.getSucceededMask();
         fetchStartNanos = fetch.startNanos;
         provisionalMask = fetch.provisionalMask;
+        // The next attempt after an undecided merge may have to read the same replicas, so those must be repaired.
+        if (merge.isDecided()) {
+            recordStaleAnswers(fetchedMask & ~getSucceededMask());
+        }
+    }
+
+    private void recordStaleAnswers(int lackingMask) {
+        for (int mask = lackingMask; mask != 0; mask &= mask - 1) {
+            int slot = Integer.numberOfTrailingZeros(mask);
+            Mutation.Times times = computeTimes(missingRows[slot]);
+            if (times.maxHlcTime() > route.watermarks[read.range] && !mayBeInFlight(times.minHlcTime())) {
+                route.peers[slot].recordStaleAnswer(times.maxHlcTime(), startNanos);
+            }
+        }
     }
 
     @Override
@@ -76,14 +91,10 @@ final class RepairAttempt extends ReadAttempt {
                 missingRows[slot]);
     }
 
-    /**
-     * A bootstrapping replica that has just lacked an old atom would lack it again, and so would the other
-     * bootstrapping ones.
-     */
+    /** A replica that has just lacked an old atom would lack it again. */
     @Override
     boolean tryReplaceRead(int slot) {
-        boolean needsPull = route.isIncoming(slot)
-                && (fetchedMask & (1 << slot)) != 0
+        boolean needsPull = (fetchedMask & (1 << slot)) != 0
                 && !mayBeInFlight(computeTimes(missingRows[slot]).minHlcTime());
         if (needsPull) {
             pullPartition(slot);
@@ -97,6 +108,7 @@ final class RepairAttempt extends ReadAttempt {
             handleSuccess(slot);
             return;
         }
+        // A replica that is behind on live writes would fall further behind by pulling them too.
         if (merge.isDecided()
                 && (laggingMask & (1 << slot)) == 0
                 && mayBeInFlight(computeTimes(missingRows[slot]).maxHlcTime())) {
@@ -110,13 +122,6 @@ final class RepairAttempt extends ReadAttempt {
             pullingMask |= 1 << slot;
             pullPartition(slot);
         }
-    }
-
-    /** A replica that is behind on live writes would fall further behind by pulling them too. */
-    private boolean mayBeInFlight(long hlcTime) {
-        long ageMicros =
-                context.shard.cluster().getTimeService().getClusterClock().getMicros() - hlcTime;
-        return ageMicros < TimeUnit.NANOSECONDS.toMicros(context.timeoutNanos);
     }
 
     private void pullPartition(int slot) {

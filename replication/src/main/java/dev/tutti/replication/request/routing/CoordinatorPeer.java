@@ -19,6 +19,8 @@ public final class CoordinatorPeer {
         STALLED,
         /** It missed a write above the range's watermark, so its answer may need a repair. */
         BEHIND,
+        /** It recently answered a read without a write that was no longer in flight, and is above the range's watermark. */
+        STALE,
         /** It is starting, and so slow until its code is compiled, or about to stop. */
         NOT_SERVING,
         /** It lacked a recent write that this read has seen elsewhere, or is joining or leaving the range. */
@@ -50,6 +52,9 @@ public final class CoordinatorPeer {
 
     private static final long MIN_AVOIDANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+    /** A watermark also waits for other replicas, so after this long a read tests again whether the peer is stale. */
+    private static final long STALE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     /** After this long, writes are sent again to learn whether a full disk has space. */
     private static final long FULL_DISK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -72,6 +77,8 @@ public final class CoordinatorPeer {
     private @Nullable Map<Integer, ReadinessReport> readinessReports;
 
     private long lastMissedHlcTime = Long.MIN_VALUE;
+    private long lastLackedHlcTime = Long.MIN_VALUE;
+    private long staleUntilNanos;
     private boolean isAwaitingResponse;
     private long awaitingSinceNanos;
     private long avoidedUntilNanos;
@@ -96,6 +103,20 @@ public final class CoordinatorPeer {
 
     public void recordMissedWrite(long hlcTime) {
         lastMissedHlcTime = Math.max(lastMissedHlcTime, hlcTime);
+    }
+
+    /** Records an answer that lacked a write with hlcTime. The peer has probably missed writes to its other ranges too. */
+    public void recordStaleAnswer(long hlcTime, long nowNanos) {
+        lastLackedHlcTime = Math.max(lastLackedHlcTime, hlcTime);
+        staleUntilNanos = nowNanos + STALE_NANOS;
+    }
+
+    /**
+     * Orders the peers of one rank, best first, by a value of 32 bits. Of two stale peers, reads thus use one until its
+     * next stale answer, and so mostly the one that lacks less.
+     */
+    public long getCostWithinRank(Rank rank, long nowNanos) {
+        return rank == Rank.STALE ? TimeUnit.NANOSECONDS.toMicros(staleUntilNanos - nowNanos) : distance;
     }
 
     void recordFullDisk(long nowNanos) {
@@ -148,6 +169,9 @@ public final class CoordinatorPeer {
         long silenceNanos = isAwaitingResponse ? nowNanos - awaitingSinceNanos : 0;
         if (silenceNanos > SILENCE_FACTOR * hedgeDelayNanos) {
             return Rank.UNRESPONSIVE;
+        }
+        if (lastLackedHlcTime > watermark && nowNanos - staleUntilNanos < 0) {
+            return Rank.STALE;
         }
         if (lastMissedHlcTime > watermark) {
             return Rank.BEHIND;
