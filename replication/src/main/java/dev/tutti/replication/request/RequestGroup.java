@@ -34,7 +34,21 @@ public final class RequestGroup<I, T> {
             BiConsumer<I, RequestCallback<T>> starter,
             Runnable successHandler,
             Consumer<RequestFailure> failureHandler) {
-        maxInFlightCount = Math.clamp(settings.maxInFlightCount() / IN_FLIGHT_LIMIT_DIVISOR, 1, MAX_IN_FLIGHT_COUNT);
+        this(settings, Integer.MAX_VALUE, items, starter, successHandler, failureHandler);
+    }
+
+    /** @param maxRequestCount a further limit on the requests in flight, for a caller that runs several groups at once */
+    public RequestGroup(
+            RequestSettings settings,
+            int maxRequestCount,
+            List<I> items,
+            BiConsumer<I, RequestCallback<T>> starter,
+            Runnable successHandler,
+            Consumer<RequestFailure> failureHandler) {
+        maxInFlightCount = Math.clamp(
+                Math.min(maxRequestCount, settings.maxInFlightCount() / IN_FLIGHT_LIMIT_DIVISOR),
+                1,
+                MAX_IN_FLIGHT_COUNT);
         maxInFlightBytes = settings.getMaxStartedBytes();
         this.items = items.iterator();
         this.starter = starter;

@@ -62,6 +62,11 @@ abstract sealed class BatchExecution permits CoordinatedBatch, BatchReplay {
         return BatchWriteMode.DRY_RUN;
     }
 
+    /** Returns a limit on the requests in flight, besides that of any {@link RequestGroup}. */
+    int getMaxRequestCount() {
+        return Integer.MAX_VALUE;
+    }
+
     /** Fails the attempt if some mutation would be refused unsent, because too few replicas are alive, ready or have space. */
     final void checkAvailability(Runnable successHandler) {
         if (!coordinator.getTimeService().getClusterClock().isSet()) {
@@ -185,7 +190,12 @@ abstract sealed class BatchExecution permits CoordinatedBatch, BatchReplay {
             Runnable successHandler,
             Consumer<RequestFailure> failureHandler) {
         new RequestGroup<Mutation, WriteAcknowledgement>(
-                        coordinator.context.settings, mutations, starter, successHandler, failureHandler)
+                        coordinator.context.settings,
+                        getMaxRequestCount(),
+                        mutations,
+                        starter,
+                        successHandler,
+                        failureHandler)
                 .start();
     }
 
@@ -214,15 +224,22 @@ abstract sealed class BatchExecution permits CoordinatedBatch, BatchReplay {
                         createCallback(answer::onSuccess, failureHandler));
             }
         };
-        coordinator.writer.writeForBatch(
-                mutation, time, clockDependency, level, mode, createCallback(successHandler, failure -> {
-                    if (coordinator.getMetadata().isTableDropped(mutation.key().tableId())) {
-                        // The batch precedes the TRUNCATE or DROP, which would have deleted the mutation.
-                        answer.onSuccess(WriteAcknowledgement.DURABLE);
-                    } else {
-                        answer.onFailure(failure);
-                    }
-                }));
+        Consumer<RequestCallback<WriteAcknowledgement>> starter =
+                outcome -> coordinator.writer.writeForBatch(mutation, time, clockDependency, level, mode, outcome);
+        RequestCallback<WriteAcknowledgement> recipient = createCallback(successHandler, failure -> {
+            if (coordinator.getMetadata().isTableDropped(mutation.key().tableId())) {
+                // The batch precedes the TRUNCATE or DROP, which would have deleted the mutation.
+                answer.onSuccess(WriteAcknowledgement.DURABLE);
+            } else {
+                answer.onFailure(failure);
+            }
+        });
+        // A refusal is free only until the entry is stored. After that it would leave the whole batch to a replay.
+        if (isLogged) {
+            new RetriedRequest<>(coordinator.context, starter, recipient).start();
+        } else {
+            starter.accept(recipient);
+        }
     }
 
     static RequestCallback<WriteAcknowledgement> createCallback(

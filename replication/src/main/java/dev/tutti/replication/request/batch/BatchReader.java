@@ -49,7 +49,11 @@ final class BatchReader {
 
     private CompletableFuture<byte[]> readRows() {
         ReadCommand command = BatchRows.createRead(logKey, encodedEntry.length(), coordinator.getWallSeconds());
-        return RequestFuture.<ReadResult>startRequest(callback -> coordinator.data.read(command, consistency, callback))
+        return RequestFuture.<ReadResult>startRequest(callback -> new RetriedRequest<>(
+                                coordinator.context,
+                                outcome -> coordinator.data.read(command, consistency, outcome),
+                                callback)
+                        .start())
                 .thenApply(ReadResult::rows);
     }
 }

@@ -80,6 +80,11 @@ final class BatchReplay extends BatchExecution {
         return BatchWriteMode.REPLAY_DRY_RUN;
     }
 
+    @Override
+    int getMaxRequestCount() {
+        return ReplayLimit.computeMaxRequestCount(coordinator.context.settings);
+    }
+
     private boolean isOld() {
         return coordinator.admission.findOldMutation(entry.mutations(), minTimestamps) != null;
     }

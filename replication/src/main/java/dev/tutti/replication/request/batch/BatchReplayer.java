@@ -13,6 +13,7 @@ import dev.tutti.replication.ShardContext;
 import dev.tutti.replication.request.BatchStatistics;
 import dev.tutti.replication.request.RequestException;
 import dev.tutti.replication.request.RequestFuture;
+import dev.tutti.replication.request.RequestSettings;
 import dev.tutti.replication.request.WriteAcknowledgement;
 import dev.tutti.replication.request.batch.OpenEntries.OpenEntry;
 import dev.tutti.replication.request.scan.InternalTableScanner;
@@ -40,13 +41,16 @@ public final class BatchReplayer implements InternalTableScanner.Listener {
 
     private static final int OPEN_ENTRIES_PER_IN_FLIGHT_REQUEST = 2;
 
+    /** A scan reads the whole log, and brings no more entries than this capacity. */
+    private static final int MIN_OPEN_ENTRY_CAPACITY = 512;
+
     private final BatchCoordinator coordinator;
     private final ShardContext shard;
     private final long timeoutNanos;
 
     private final OpenEntries openEntries;
     private final Map<PartitionKey, Long> expirySecondsByAbandonedKey = new HashMap<>();
-    private final ReplayLimit limit = new ReplayLimit();
+    private final ReplayLimit limit;
     private long replayedCount;
     private boolean isCheckQueued;
 
@@ -54,8 +58,10 @@ public final class BatchReplayer implements InternalTableScanner.Listener {
         this.coordinator = coordinator;
         shard = coordinator.context.shard;
         timeoutNanos = coordinator.context.timeoutNanos;
-        openEntries =
-                new OpenEntries(OPEN_ENTRIES_PER_IN_FLIGHT_REQUEST * coordinator.context.settings.maxInFlightCount());
+        RequestSettings settings = coordinator.context.settings;
+        limit = new ReplayLimit(settings);
+        openEntries = new OpenEntries(
+                Math.max(MIN_OPEN_ENTRY_CAPACITY, OPEN_ENTRIES_PER_IN_FLIGHT_REQUEST * settings.maxInFlightCount()));
     }
 
     public void start() {
@@ -109,6 +115,11 @@ public final class BatchReplayer implements InternalTableScanner.Listener {
     @Override
     public boolean needsScan() {
         return openEntries.hasDroppedEntries();
+    }
+
+    @Override
+    public boolean needsScanWithoutPause() {
+        return openEntries.needsRefill();
     }
 
     @Override

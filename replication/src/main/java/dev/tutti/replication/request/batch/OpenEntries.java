@@ -83,6 +83,11 @@ final class OpenEntries {
         return minDroppedTimestamp != Long.MAX_VALUE;
     }
 
+    /** Returns whether dropped entries wait although half of the capacity is free. */
+    boolean needsRefill() {
+        return hasDroppedEntries() && getCount() <= maxCount / 2;
+    }
+
     private @Nullable OpenEntry findEntry(PartitionKey key) {
         OpenEntry entry = newEntries.get(key);
         entry = entry != null ? entry : failedEntries.get(key);

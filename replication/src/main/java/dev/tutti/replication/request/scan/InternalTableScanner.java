@@ -51,6 +51,11 @@ public final class InternalTableScanner {
             return false;
         }
 
+        /** Returns whether the listener also has room for those partitions, so that a pause would leave it idle. */
+        default boolean needsScanWithoutPause() {
+            return false;
+        }
+
         default void beginScan() {}
 
         /** Is not called for a scan that has failed. */
@@ -60,6 +65,7 @@ public final class InternalTableScanner {
     private final ShardContext shard;
     private final Map<InternalTable, Listener> listenersByKind;
     private boolean isScanning;
+    private boolean hasLastScanFailed;
     private long scannedEpoch = -1;
     private long scannedImportCount;
     private long scannedWatermark;
@@ -77,10 +83,15 @@ public final class InternalTableScanner {
                     && (scannedEpoch != shard.metadata().get().getEpoch()
                             || scannedImportCount != getImportCount()
                             || listenersByKind.values().stream().anyMatch(Listener::needsScan))
-                    && shard.getMonotonicNanos() - nextScanNanos >= 0) {
+                    && hasPauseEnded()) {
                 scanTables();
             }
         });
+    }
+
+    private boolean hasPauseEnded() {
+        return shard.getMonotonicNanos() - nextScanNanos >= 0
+                || (!hasLastScanFailed && listenersByKind.values().stream().anyMatch(Listener::needsScanWithoutPause));
     }
 
     /**
@@ -138,6 +149,7 @@ public final class InternalTableScanner {
                 .callReserved(MemoryPool.BACKGROUND, byteCount, () -> scanSlices(request))
                 .whenComplete((_, failure) -> {
                     isScanning = false;
+                    hasLastScanFailed = failure != null;
                     if (failure == null) {
                         scannedEpoch = metadata.getEpoch();
                         scannedImportCount = importCount;

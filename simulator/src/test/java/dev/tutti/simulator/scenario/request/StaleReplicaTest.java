@@ -122,6 +122,11 @@ class StaleReplicaTest {
     }
 
     private long countPartitionRepairs() {
-        return stale.getDataNode().getShard(0).convergence().getStatus().counters().readRepairCount();
+        return stale.getDataNode()
+                .getShard(0)
+                .convergence()
+                .getStatus()
+                .counters()
+                .readRepairCount();
     }
 }
