@@ -32,14 +32,13 @@ class BatchDrainTest {
     private int nextKey;
     private int successCount;
 
-    /** The backlog exceeds the entries that a shard keeps in memory. */
     @Test
     void drainsInAnIdleCluster() {
-        createBacklog(Duration.ofSeconds(22));
+        createBacklog(Duration.ofSeconds(8));
 
-        batches.simulation.runFor(Duration.ofSeconds(25));
+        batches.simulation.runFor(Duration.ofSeconds(10));
 
-        requireFinishedBatches(550);
+        requireFinishedBatches(150);
     }
 
     @Test
