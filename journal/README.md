@@ -94,6 +94,7 @@
 - [Snapshots and restore](design/snapshots.md)
 - [An old image of a sole acceptor learns of the growth](design/sole-acceptor-growth.md)
 - [Statements planned by stale metadata](design/stale-metadata.md)
+- [Reads beside a replica that is catching up](design/stale-replicas.md)
 - [A cause for every slow request](design/stalls.md)
 - [Standard names](design/standard-names.md)
 - [A statement's attempts, and one profile per driver](design/statement-attempts.md)
@@ -426,7 +427,7 @@
 - [Repeated pulls of one backlog exceed the simulator's limit](bugs/replication/backlog-pulls-exceed-deadline.md)
 - [Recent differences starved a range's backlog](bugs/replication/backlog-starved-by-recent-pulls.md)
 - [A replay abandoned a batch that its coordinator was starting](bugs/replication/batch-abandoned-while-started.md)
-- [A backlog of logged batches drains too slowly in the simulator](bugs/replication/batch-backlog-drains-slowly.md)
+- [A backlog of logged batches drained too slowly](bugs/replication/batch-backlog-drains-slowly.md)
 - [A backlog of logged batches exhausted the heap](bugs/replication/batch-backlog-exhausts-heap.md)
 - [A logged batch at THREE could finish on a minority](bugs/replication/batch-finishes-on-minority.md)
 - [Replays of a large backlog of batches overload the replicas](bugs/replication/batch-replays-overload-replicas.md)
@@ -437,6 +438,7 @@
 - [With a replica down, a compaction made reads behind expired rows take seconds](bugs/replication/expired-cells-differ.md)
 - [`status --require-converged` passed while copies lacked writes](bugs/replication/false-convergence-after-stop.md)
 - [Four ways in which a forwarded statement waited or timed out without a fault](bugs/replication/forwarded-statements-starve.md)
+- [A node that returned from a partition repaired every read](bugs/replication/healed-node-repairs-every-read.md)
 - [A returned joiner and three provisional rebuilds wait for each other](bugs/replication/joiner-waits-for-provisional-rebuilds.md)
 - [Large rows delay repair (open)](bugs/replication/large-rows-delay-repair.md)
 - [One large value made a scan of a small table take minutes](bugs/replication/large-value-slows-scan.md)

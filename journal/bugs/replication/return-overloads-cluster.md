@@ -1,6 +1,6 @@
 # The return of a rack overloads the cluster
 
-**Open.** Model-run tests found two forms on real nodes. No fix has been tried.
+**Open.** Model-run tests found two forms on real nodes.
 
 - Under ingest at 55% of capacity, the survivors carry the outage. The return then causes over 200,000 refusals, and the copies still differ after 150 s.
-- After a partition, the healed node is overloaded by the read repairs that it starts itself.
+- After a partition, the healed node was overloaded by the read repairs that it started itself. [That is fixed](healed-node-repairs-every-read.md), but a node with one processor can still refuse requests as its catch-up ends.

@@ -60,6 +60,20 @@ class OpenEntriesTest {
         assertThat(failAttempts(2)).anyMatch(entry -> entry.key.equals(newKey));
     }
 
+    @Test
+    void needsARefillOnceHalfOfItsEntriesAreFinished() {
+        KEYS.forEach(key -> entries.recordWrite(key, 1, 0));
+        var _ = failAttempts(MAX_COUNT);
+        assertThat(entries.needsRefill()).isFalse();
+
+        KEYS.subList(0, MAX_COUNT / 2).forEach(key -> entries.removeUpTo(key, 1));
+        assertThat(entries.needsRefill()).isTrue();
+
+        entries.beginScan();
+        entries.completeScan();
+        assertThat(entries.needsRefill()).isFalse();
+    }
+
     private List<OpenEntry> failAttempts(int count) {
         List<OpenEntry> started = entries.startDueEntries(count, 0, _ -> 0);
         for (OpenEntry entry : started) {

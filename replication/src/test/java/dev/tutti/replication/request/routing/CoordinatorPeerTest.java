@@ -48,6 +48,14 @@ class CoordinatorPeerTest {
         assertThat(getRank(0, 100)).isEqualTo(CoordinatorPeer.Rank.HEALTHY);
     }
 
+    @Test
+    void ranksPeerAsStaleUntilTheWatermarkPassesTheWriteOrTheMarkExpires() {
+        peer.recordStaleAnswer(100, 0);
+        assertThat(getRank(4_999, 99)).isEqualTo(CoordinatorPeer.Rank.STALE).isGreaterThan(CoordinatorPeer.Rank.BEHIND);
+        assertThat(getRank(0, 100)).isEqualTo(CoordinatorPeer.Rank.HEALTHY);
+        assertThat(getRank(5_000, 99)).isEqualTo(CoordinatorPeer.Rank.HEALTHY);
+    }
+
     private CoordinatorPeer.Rank getRank(long elapsedMillis, long watermark) {
         return peer.getRank(MILLISECONDS.toNanos(elapsedMillis), HEDGE_DELAY_NANOS, watermark);
     }

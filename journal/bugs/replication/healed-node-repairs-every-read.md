@@ -1,0 +1,20 @@
+# A node that returned from a partition repaired every read
+
+**Found by** a model-run test on real processes: three nodes with one processor each, and a partition of 60 s at 45% of their capacity.
+
+**How it showed.** The healed node refused a third of its requests until its catch-up ended, and ran 9,000 to 42,000 read repairs meanwhile.
+
+**Cause.** A coordinator avoided only a peer that it had seen miss one of its own writes. The healed node had seen none, so it read its own stale copy.
+Each difference then cost a merge, a second read and a pull of the partition, although the two other replicas agreed.
+
+**Fix.** An answer that lacks an old write marks its replica as stale, the local one too. The third replica completes that read, and later reads avoid the stale one
+until the range's watermark has passed the write. A repair that is still needed skips the second read. [The design](../../design/stale-replicas.md) has the options and the runs.
+
+**Cost.** A stale coordinator sends two requests per read, not one. A read whose current replica stalls waits for an eighth of the timeout before it hedges to a stale one.
+
+**Test.** `StaleReplicaTest`. Two of its four scenarios fail without the fix; the others check that a stale replica still serves, and that reads return.
+
+## What remains
+
+The refusals fell from 10 to 14% of the requests to between 0.1 and 6%, not to zero. Most of the rest come in the seconds after the last range has caught up, without any read repair.
+Their cause was not measured. Candidates are the compaction of the pulled files, and reads that return to an empty cache and to code that is not compiled.
