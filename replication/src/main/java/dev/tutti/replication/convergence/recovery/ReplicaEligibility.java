@@ -1,5 +1,6 @@
 package dev.tutti.replication.convergence.recovery;
 
+import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.replication.convergence.ReadReadiness;
 import dev.tutti.replication.convergence.state.KeyspaceReplicas;
@@ -12,6 +13,7 @@ import dev.tutti.replication.convergence.state.ReplicaTable;
 import dev.tutti.replication.convergence.state.SourceFlags;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -177,6 +179,15 @@ public record ReplicaEligibility(ReplicaTable table, RollbackDetector rollbacks)
     public List<RangeReplica> listReplicas(int keyspaceId) {
         KeyspaceReplicas keyspace = table.getKeyspace(keyspaceId);
         return keyspace == null ? List.of() : keyspace.getReplicas();
+    }
+
+    /** Returns the shard's ranges of which definition has this node as a current replica. It visits no replica object. */
+    public IntStream streamCurrentRanges(KeyspaceMetadata definition) {
+        KeyspaceReplicas keyspace = table.getKeyspace(definition.id());
+        return keyspace == null
+                ? IntStream.empty()
+                : keyspace.streamRanges()
+                        .filter(range -> definition.replicaSets().get(range).isCurrent(table.getNodeId()));
     }
 
     /** Returns the {@link SourceFlags} that peers are told. */

@@ -107,6 +107,11 @@ public final class KeyspaceReplicas {
         return replicas;
     }
 
+    /** Returns the ranges of {@link #getReplicas}. */
+    public IntStream streamRanges() {
+        return Arrays.stream(columns.getColumn(RANGE)).mapToInt(range -> (int) range);
+    }
+
     /** Keeps the replicas that are not retired, and adds the admitted ones, which ascend by range. */
     void setReplicas(List<RangeReplica.Admission> admissions) {
         int count = Arrays.stream(countsByState).sum() + admissions.size();

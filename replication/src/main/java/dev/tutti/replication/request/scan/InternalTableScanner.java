@@ -2,7 +2,6 @@ package dev.tutti.replication.request.scan;
 
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.InternalTable;
-import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.data.AtomCursor;
 import dev.tutti.core.data.PartitionKey;
@@ -11,7 +10,6 @@ import dev.tutti.core.runtime.BackgroundScheduler.JobKind;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.replication.ShardContext;
 import dev.tutti.replication.convergence.Convergence;
-import dev.tutti.replication.convergence.state.RangeReplica;
 import dev.tutti.replication.transfer.TransferMemory;
 import dev.tutti.storage.PartitionScanner;
 import dev.tutti.storage.ScanRequest;
@@ -107,18 +105,12 @@ public final class InternalTableScanner {
 
     /** Returns {@link Long#MAX_VALUE} if this shard is no current replica. */
     private long findMinWatermark() {
-        long minWatermark = Long.MAX_VALUE;
-        for (KeyspaceMetadata keyspace : shard.metadata().get().getKeyspaces()) {
-            for (RangeReplica replica : shard.eligibility().listReplicas(keyspace.id())) {
-                if (keyspace.replicaSets()
-                        .get(replica.range)
-                        .isCurrent(shard.cluster().getLocalNodeId())) {
-                    minWatermark =
-                            Math.min(minWatermark, shard.convergence().getRangeWatermark(keyspace.id(), replica.range));
-                }
-            }
-        }
-        return minWatermark;
+        return shard.metadata().get().getKeyspaces().stream()
+                .flatMapToLong(keyspace -> shard.eligibility()
+                        .streamCurrentRanges(keyspace)
+                        .mapToLong(range -> shard.convergence().getRangeWatermark(keyspace.id(), range)))
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     private long getImportCount() {
