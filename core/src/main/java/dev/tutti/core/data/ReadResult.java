@@ -67,6 +67,9 @@ public record ReadResult(
         byte[] rows = input.readSizedBytes();
         byte[] boundary = input.readSizedBytes();
         boolean hasBoundary = boundary.length > 0;
+        if (rows.length == 0 && !hasBoundary && omittedHash == 0) {
+            return EMPTY;
+        }
         return new ReadResult(rows, hasBoundary ? boundary : null, hasBoundary && input.readBoolean(), omittedHash, 0);
     }
 }

@@ -12,39 +12,58 @@ import java.util.function.Consumer;
  * event loop.
  */
 public final class ReadBatcher {
+    /** A read of the partition with key. */
+    public abstract static class Read {
+        private final PartitionKey key;
+
+        protected Read(PartitionKey key) {
+            this.key = key;
+        }
+
+        protected abstract void start();
+    }
+
     /** The partitions of this many reads fit the processor's first-level cache. */
     private static final int MAX_PREFETCHED_COUNT = 24;
 
     private final EventLoop loop;
     private final Consumer<List<PartitionKey>> prefetcher;
     private final Runnable startTask = this::startReads;
-    private List<PartitionKey> keys = new ArrayList<>();
-    private List<Runnable> starters = new ArrayList<>();
+    private final List<PartitionKey> prefetchedKeys = new ArrayList<>(MAX_PREFETCHED_COUNT);
+    private List<Read> waitingReads = new ArrayList<>();
 
+    /** Empty outside of {@link #startReads}. */
+    private List<Read> startingReads = new ArrayList<>();
+
+    /** @param prefetcher gets the keys of the reads that start next, in a list that is valid only during the call */
     public ReadBatcher(EventLoop loop, Consumer<List<PartitionKey>> prefetcher) {
         this.loop = loop;
         this.prefetcher = prefetcher;
     }
 
-    /** Runs starter, which reads key's partition, once the loop has handled the input that is ready now. */
-    public void add(PartitionKey key, Runnable starter) {
-        if (keys.isEmpty()) {
+    /** Starts read once the loop has handled the input that is ready now. */
+    public void add(Read read) {
+        if (waitingReads.isEmpty()) {
             loop.execute(startTask);
         }
-        keys.add(key);
-        starters.add(starter);
+        waitingReads.add(read);
     }
 
     private void startReads() {
-        List<PartitionKey> batchKeys = keys;
-        List<Runnable> batchStarters = starters;
-        keys = new ArrayList<>(batchKeys.size());
-        starters = new ArrayList<>(batchKeys.size());
-        for (int index = 0; index < batchKeys.size(); index++) {
-            if (index % MAX_PREFETCHED_COUNT == 0) {
-                prefetcher.accept(batchKeys.subList(index, Math.min(batchKeys.size(), index + MAX_PREFETCHED_COUNT)));
+        List<Read> reads = waitingReads;
+        waitingReads = startingReads;
+        startingReads = reads;
+        for (int start = 0; start < reads.size(); start += MAX_PREFETCHED_COUNT) {
+            int end = Math.min(reads.size(), start + MAX_PREFETCHED_COUNT);
+            for (int index = start; index < end; index++) {
+                prefetchedKeys.add(reads.get(index).key);
             }
-            batchStarters.get(index).run();
+            prefetcher.accept(prefetchedKeys);
+            prefetchedKeys.clear();
+            for (int index = start; index < end; index++) {
+                reads.get(index).start();
+            }
         }
+        reads.clear();
     }
 }

@@ -38,6 +38,7 @@ public final class Replica {
     private final ShardContext shard;
     private final Convergence convergence;
     private final ReplicaEligibility eligibility;
+    private final int rangeCount;
 
     private final RecentWrites recentWrites = new RecentWrites();
     private final DeferredRequests deferredRequests;
@@ -50,6 +51,7 @@ public final class Replica {
         deferredRequests = new DeferredRequests(shard.loop());
         convergence = shard.convergence();
         eligibility = shard.eligibility();
+        rangeCount = shard.metadata().get().getRangeCount();
     }
 
     public ResponseBarrier getBarrier() {
@@ -190,7 +192,7 @@ public final class Replica {
     }
 
     private int getRange(PartitionKey key) {
-        return Tokens.getRange(key.token(), shard.metadata().get().getRangeCount());
+        return Tokens.getRange(key.token(), rangeCount);
     }
 
     /**

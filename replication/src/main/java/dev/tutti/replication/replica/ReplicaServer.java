@@ -168,11 +168,11 @@ public final class ReplicaServer {
         responder.reportsIncarnation = request.hasFlag(ReplicaRead.REPORTS_INCARNATION);
         var read = new QueuedRead(fence, request, responder);
         if (mustAwaitEpoch(fence, request.command().key(), sender)) {
-            runAfterFetch(fence, byteCount, responder, read);
+            runAfterFetch(fence, byteCount, responder, read::start);
         } else if (request.hasFlag(ReplicaRead.MAY_CONFIRM)) {
-            confirmationBatcher.add(request.command().key(), read);
+            confirmationBatcher.add(read);
         } else {
-            readBatcher.add(request.command().key(), read);
+            readBatcher.add(read);
         }
     }
 
@@ -201,19 +201,20 @@ public final class ReplicaServer {
     }
 
     /** A read that waits for its batch, or for its coordinator's epoch. */
-    private final class QueuedRead implements Runnable {
+    private final class QueuedRead extends ReadBatcher.Read {
         private final Fence fence;
         private final ReplicaRead request;
         private final RemoteResponder responder;
 
         QueuedRead(Fence fence, ReplicaRead request, RemoteResponder responder) {
+            super(request.command().key());
             this.fence = fence;
             this.request = request;
             this.responder = responder;
         }
 
         @Override
-        public void run() {
+        protected void start() {
             int resultBytes = request.command().reservedBytes();
             if (resultBytes <= MAX_UNRESERVED_RESULT_BYTES || resultBytes == ReadCommand.UNLIMITED_BYTES) {
                 replica.read(fence, request, responder);

@@ -35,6 +35,8 @@ public abstract class CoordinatedRequest<T> {
     /** See {@link PauseGuard#readWallOriginMicros}. */
     protected final long wallOriginMicros;
 
+    protected final long startNanos;
+
     /** Whether a remote replica has answered whose clock could not check wallOriginMicros. */
     protected boolean hasAnswerWithoutTime;
 
@@ -44,7 +46,6 @@ public abstract class CoordinatedRequest<T> {
     final @Nullable RequestTrace trace;
 
     private final PartitionKey key;
-    private final long startNanos;
     private int attemptCount;
     private boolean hasPassedClockCheck;
     private boolean isAwaitingClockCheck;
@@ -64,6 +65,16 @@ public abstract class CoordinatedRequest<T> {
             long wallOriginMicros,
             ConsistencyLevel consistency,
             RequestCallback<T> callback) {
+        this(context, key, wallOriginMicros, context.shard.getMonotonicNanos(), consistency, callback);
+    }
+
+    protected CoordinatedRequest(
+            CoordinatorContext context,
+            PartitionKey key,
+            long wallOriginMicros,
+            long startNanos,
+            ConsistencyLevel consistency,
+            RequestCallback<T> callback) {
         this.context = context;
         this.key = key;
         this.wallOriginMicros = wallOriginMicros;
@@ -71,8 +82,8 @@ public abstract class CoordinatedRequest<T> {
         this.callback = callback;
         trace = callback.getTrace();
         isBackground = callback.isBackground();
-        range = Tokens.getRange(key.token(), context.shard.metadata().get().getRangeCount());
-        startNanos = context.shard.getMonotonicNanos();
+        range = Tokens.getRange(key.token(), context.rangeCount);
+        this.startNanos = startNanos;
     }
 
     /** Starts an attempt, or returns why none may start. aliveMask holds the replicas that are not known down. */

@@ -37,6 +37,7 @@ public final class CoordinatorContext {
     public final HedgePolicy hedgePolicy;
     public final long timeoutNanos;
 
+    final int rangeCount;
     final DemotionRequester demotions;
     final ByteWriter message = new ByteWriter();
 
@@ -54,6 +55,7 @@ public final class CoordinatorContext {
 
         this.settings = settings;
         timeoutNanos = settings.timeout().toNanos();
+        rangeCount = shard.metadata().get().getRangeCount();
         peerHealth = new PeerHealth(shard, suspicions, timeoutNanos);
         routes = new RouteTable(shard, peerHealth, shardCount);
 
@@ -92,7 +94,7 @@ public final class CoordinatorContext {
             ReadResult result = ReadResult.readFrom(payload);
             long peerMinWallMicros = payload.readLong();
             attempt.request.hasAnswerWithoutTime |= peerMinWallMicros == Long.MIN_VALUE;
-            if (pauseGuard.isClockBehind(attempt.request.wallOriginMicros, peerMinWallMicros)) {
+            if (pauseGuard.isClockBehind(attempt.request.wallOriginMicros, peerMinWallMicros, attempt.startNanos)) {
                 attempt.failForUntrustedClock();
             }
             attempt.readTrailer(slot, payload);

@@ -23,9 +23,12 @@ public record ExpiryGuard(long minSeconds, long nowSeconds, long maxSeconds) {
     private static final RequestFailure REFUSAL = new RequestFailure.NotCoordinating(
             "no peer has confirmed this node's clock recently, or since it jumped, so it cannot tell whether a value's TTL has ended");
 
-    /** Returns null if the clock is certain. */
-    public static @Nullable ExpiryGuard create(long nowSeconds, TimeService timeService) {
-        RequestTime time = timeService.readRequestTime();
+    /**
+     * Returns null if the clock is certain.
+     *
+     * @param time a result of {@link TimeService#readRequestTime} from after nowSeconds was read
+     */
+    public static @Nullable ExpiryGuard create(long nowSeconds, @Nullable RequestTime time, TimeService timeService) {
         long uncertaintyMicros = time == null ? timeService.getUncertaintyMicros() : time.uncertaintyMicros();
         ClockStep step = time == null ? ClockStep.NONE : time.step();
         if (uncertaintyMicros == 0 && step.isTolerated()) {

@@ -10,7 +10,6 @@ import dev.tutti.replication.ShardContext;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,13 +76,13 @@ public final class PauseGuard {
      */
     public long readWallOriginMicros() {
         // In this order, a stall between the two readings cannot make the clock look behind.
-        long monotonicMicros = getMonotonicMicros();
+        long monotonicMicros = toMonotonicMicros(shard.getMonotonicNanos());
         return shard.cluster().getTimeService().readMaxSharedWallMicros() - monotonicMicros;
     }
 
     /** The same for a request that has read its time already. */
     public long toWallOriginMicros(RequestTime time) {
-        return time.getMaxSharedWallMicros() - TimeUnit.NANOSECONDS.toMicros(time.monotonicNanos() - creationNanos);
+        return time.getMaxSharedWallMicros() - toMonotonicMicros(time.monotonicNanos());
     }
 
     /** Returns an origin that a peer also refutes if time is more than lagLimitMicros behind its own. */
@@ -91,8 +90,8 @@ public final class PauseGuard {
         return toWallOriginMicros(time) - Math.max(0, maxLagMicros - lagLimitMicros);
     }
 
-    private long getMonotonicMicros() {
-        return TimeUnit.NANOSECONDS.toMicros(shard.getMonotonicNanos() - creationNanos);
+    private long toMonotonicMicros(long monotonicNanos) {
+        return (monotonicNanos - creationNanos) / 1000;
     }
 
     /** Returns whether a peer's reported time, which is Long.MIN_VALUE if it has none, refutes wallOriginMicros. */
@@ -100,9 +99,19 @@ public final class PauseGuard {
         return peerMinWallMicros > computeMaxPeerWallMicros(wallOriginMicros);
     }
 
+    /** The same, but reads no clock if the peer's time was no refutation even at earlierNanos, which is in the past. */
+    public boolean isClockBehind(long wallOriginMicros, long peerMinWallMicros, long earlierNanos) {
+        return peerMinWallMicros > computeMaxPeerWallMicros(wallOriginMicros, earlierNanos)
+                && isClockBehind(wallOriginMicros, peerMinWallMicros);
+    }
+
     /** Returns the latest time that a peer can report now without refuting wallOriginMicros. */
     public long computeMaxPeerWallMicros(long wallOriginMicros) {
-        return wallOriginMicros + getMonotonicMicros() + maxLagMicros;
+        return computeMaxPeerWallMicros(wallOriginMicros, shard.getMonotonicNanos());
+    }
+
+    private long computeMaxPeerWallMicros(long wallOriginMicros, long monotonicNanos) {
+        return wallOriginMicros + toMonotonicMicros(monotonicNanos) + maxLagMicros;
     }
 
     public boolean isCutOff() {

@@ -200,7 +200,7 @@ final class CounterRound implements RequestCallback<WriteAcknowledgement>, Repli
         final void sendRead(ReadCommand pageCommand) {
             if (isFirstPage || prepareStep() != null) {
                 isFirstPage = false;
-                writer.reads.read(pageCommand, null, null, readConsistency, this);
+                writer.reads.readWithoutExpiry(pageCommand, readConsistency, this);
             }
         }
 

@@ -3,6 +3,7 @@ package dev.tutti.replication.request.dispatch;
 import static dev.tutti.replication.request.RequestFailure.NotCoordinating.UNTRUSTED_CLOCK;
 
 import dev.tutti.cluster.time.RequestTime;
+import dev.tutti.cluster.time.TimeService;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RangeScanScope;
@@ -34,6 +35,7 @@ import dev.tutti.replication.request.clock.ExpiryGuard;
 import dev.tutti.replication.request.write.BatchWriteMode;
 import dev.tutti.replication.scheduler.RequestPacer;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -148,7 +150,8 @@ public final class ShardRouter implements DataService, BatchWriter {
         if (shard == homeShard) {
             link.coordinator.writes().write(mutation, time, clockDependency, consistency, callback);
         } else {
-            link.outbound.execute(new RoutedWrite(link, mutation, time, clockDependency, consistency, callback));
+            var answer = new ReturningCallback<>(link.inbound, callback);
+            link.outbound.execute(new RoutedWrite(link, mutation, time, clockDependency, consistency, answer));
         }
     }
 
@@ -158,17 +161,7 @@ public final class ShardRouter implements DataService, BatchWriter {
             ConsistencyLevel consistency,
             @Nullable ReplicaBinding binding,
             RequestCallback<ReadResult> callback) {
-        ExpiryGuard guard = createExpiryGuard(command.nowSeconds());
-        if (guard == null) {
-            read(command, null, binding, consistency, callback);
-        } else {
-            read(command.withNowSeconds(guard.minSeconds()), null, binding, consistency, guard.guardRead(callback));
-        }
-    }
-
-    /** Returns null while peers confirm the clock. */
-    private @Nullable ExpiryGuard createExpiryGuard(long nowSeconds) {
-        return ExpiryGuard.create(nowSeconds, home.shard.cluster().getTimeService());
+        read(command, null, binding, consistency, callback);
     }
 
     void read(
@@ -182,7 +175,8 @@ public final class ShardRouter implements DataService, BatchWriter {
         if (shard == homeShard) {
             link.coordinator.reads().read(command, rangeScan, binding, consistency, callback);
         } else {
-            link.outbound.execute(new RoutedRead(link, command, rangeScan, binding, consistency, callback));
+            var answer = new ReturningCallback<>(link.inbound, callback);
+            link.outbound.execute(new RoutedRead(link, command, rangeScan, binding, consistency, answer));
         }
     }
 
@@ -221,7 +215,8 @@ public final class ShardRouter implements DataService, BatchWriter {
     @Override
     public void listPartitions(
             RangeScanCommand command, ConsistencyLevel consistency, RequestCallback<PartitionPage> callback) {
-        ExpiryGuard guard = createExpiryGuard(command.nowSeconds());
+        TimeService timeService = home.shard.cluster().getTimeService();
+        ExpiryGuard guard = ExpiryGuard.create(command.nowSeconds(), timeService.readRequestTime(), timeService);
         if (guard == null) {
             startRangeScan(command, consistency, callback);
         } else {
@@ -271,14 +266,7 @@ public final class ShardRouter implements DataService, BatchWriter {
             implements Runnable {
         @Override
         public void run() {
-            link.coordinator
-                    .writes()
-                    .write(
-                            mutation,
-                            time,
-                            clockDependency,
-                            consistency,
-                            new ReturningCallback<>(link.inbound, callback));
+            link.coordinator.writes().write(mutation, time, clockDependency, consistency, callback);
         }
     }
 
@@ -292,23 +280,34 @@ public final class ShardRouter implements DataService, BatchWriter {
             implements Runnable {
         @Override
         public void run() {
-            link.coordinator
-                    .reads()
-                    .read(command, rangeScan, binding, consistency, new ReturningCallback<>(link.inbound, callback));
+            link.coordinator.reads().read(command, rangeScan, binding, consistency, callback);
         }
     }
 
-    private record ReturnedResult<T>(RequestCallback<T> callback, T result) implements Runnable {
+    /** Is itself the task that returns a result. It copies what the owner would otherwise load from another core's cache. */
+    private static final class ReturningCallback<T> implements RequestCallback<T>, Runnable {
+        private final Executor inbound;
+        private final RequestCallback<T> callback;
+        private final boolean isBackground;
+        private final @Nullable RequestTrace trace;
+        private @Nullable T result;
+
+        ReturningCallback(Executor inbound, RequestCallback<T> callback) {
+            this.inbound = inbound;
+            this.callback = callback;
+            isBackground = callback.isBackground();
+            trace = callback.getTrace();
+        }
+
+        @Override
+        public void onSuccess(T newResult) {
+            result = newResult;
+            inbound.execute(this);
+        }
+
         @Override
         public void run() {
-            callback.onSuccess(result);
-        }
-    }
-
-    private record ReturningCallback<T>(Executor inbound, RequestCallback<T> callback) implements RequestCallback<T> {
-        @Override
-        public void onSuccess(T result) {
-            inbound.execute(new ReturnedResult<>(callback, result));
+            callback.onSuccess(Objects.requireNonNull(result));
         }
 
         @Override
@@ -318,12 +317,12 @@ public final class ShardRouter implements DataService, BatchWriter {
 
         @Override
         public boolean isBackground() {
-            return callback.isBackground();
+            return isBackground;
         }
 
         @Override
         public @Nullable RequestTrace getTrace() {
-            return callback.getTrace();
+            return trace;
         }
     }
 }

@@ -11,7 +11,6 @@ import dev.tutti.replication.replica.ReplicaStatus;
 import dev.tutti.replication.request.ConfirmationOutcome;
 import dev.tutti.replication.request.routing.Route;
 import java.util.Arrays;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -106,7 +105,7 @@ final class ConfirmingFetchAttempt extends FetchAttempt {
         for (int mask = getReaderMask(); mask != 0; mask &= mask - 1) {
             int readerSlot = Integer.numberOfTrailingZeros(mask);
             if (areProvenEqual(readerSlot, slot)) {
-                answers[slot] = answers[readerSlot];
+                recordAnswer(slot, ReplicaStatus.OK, getAnswer(readerSlot));
                 confirmedMask |= 1 << slot;
                 recordSuccess(slot);
                 return;
@@ -174,8 +173,7 @@ final class ConfirmingFetchAttempt extends FetchAttempt {
         for (int mask = getSucceededMask() & ~(1 << firstSlot); mask != 0; mask &= mask - 1) {
             int slot = Integer.numberOfTrailingZeros(mask);
             if (areProvenEqual(firstSlot, slot)
-                    && differInLiveAtoms(
-                            Objects.requireNonNull(answers[firstSlot]), Objects.requireNonNull(answers[slot]))
+                    && differInLiveAtoms(getAnswer(firstSlot), getAnswer(slot))
                     && Long.bitCount(++read.reads.sampleMismatchCount) == 1) {
                 LOGGER.error(
                         "Replicas {} and {} differ in range {} of tableId={}, although repair has compared all of its"

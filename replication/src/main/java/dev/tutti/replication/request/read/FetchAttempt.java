@@ -29,15 +29,13 @@ sealed class FetchAttempt extends ReadAttempt permits ConfirmingFetchAttempt {
     /** Merging, filtering and subtracting the answers each take about their total size. */
     private static final int MERGE_COPY_COUNT = 3;
 
-    /** By slot. */
-    final @Nullable ReadResult[] answers;
-
     private @Nullable ReadResult firstAnswer;
-    private boolean hasMismatch;
+
+    /** By slot, the answers that differ from the first one. Null until there is one. */
+    private @Nullable ReadResult @Nullable [] differingAnswers;
 
     FetchAttempt(ReadRequest read, Route route, ReadCommand command, int aliveMask, long nowNanos) {
         super(read, route, read.getFetchPolicy(route), command, aliveMask, 0, nowNanos);
-        answers = new ReadResult[route.peers.length];
     }
 
     @Override
@@ -71,10 +69,18 @@ sealed class FetchAttempt extends ReadAttempt permits ConfirmingFetchAttempt {
     final void recordAnswer(int slot, ReplicaStatus status, ReadResult result) {
         if (firstAnswer == null) {
             firstAnswer = result;
-        } else if (status != ReplicaStatus.SAME_HASH) {
-            hasMismatch |= !result.hasSameContent(firstAnswer);
+        } else if (status != ReplicaStatus.SAME_HASH && !result.hasSameContent(firstAnswer)) {
+            if (differingAnswers == null) {
+                differingAnswers = new ReadResult[route.peers.length];
+            }
+            differingAnswers[slot] = result;
         }
-        answers[slot] = status == ReplicaStatus.SAME_HASH ? firstAnswer : result;
+    }
+
+    /** Returns the answer of a replica that has succeeded. */
+    final ReadResult getAnswer(int slot) {
+        ReadResult answer = differingAnswers == null ? null : differingAnswers[slot];
+        return answer != null ? answer : Objects.requireNonNull(firstAnswer);
     }
 
     @Override
@@ -86,7 +92,7 @@ sealed class FetchAttempt extends ReadAttempt permits ConfirmingFetchAttempt {
         if (!read.acceptReplicas(route, getSucceededMask())) {
             return;
         }
-        if (hasMismatch) {
+        if (differingAnswers != null) {
             reconcile(nowNanos);
         } else {
             read.complete(Objects.requireNonNull(firstAnswer), nowNanos);
@@ -94,16 +100,14 @@ sealed class FetchAttempt extends ReadAttempt permits ConfirmingFetchAttempt {
     }
 
     private void reconcile(long nowNanos) {
-        List<ReadResult> received = new ArrayList<>(answers.length);
+        List<ReadResult> received = new ArrayList<>(route.peers.length);
         long answerBytes = 0;
         boolean haveSameOmittedHash = true;
-        for (ReadResult answer : answers) {
-            if (answer != null) {
-                received.add(answer);
-                answerBytes += answer.getSizeBytes();
-                haveSameOmittedHash &=
-                        answer.omittedHash() == received.getFirst().omittedHash();
-            }
+        for (int mask = getSucceededMask(); mask != 0; mask &= mask - 1) {
+            ReadResult answer = getAnswer(Integer.numberOfTrailingZeros(mask));
+            received.add(answer);
+            answerBytes += answer.getSizeBytes();
+            haveSameOmittedHash &= answer.omittedHash() == received.getFirst().omittedHash();
         }
         if (read.rangeScan != null) {
             read.complete(RangeScan.merge(command.key().tableId(), received), nowNanos);
@@ -138,9 +142,9 @@ sealed class FetchAttempt extends ReadAttempt permits ConfirmingFetchAttempt {
 
         int holderMask = 0;
         int awaitingBootstrapMask = 0;
-        var missingRows = new byte[answers.length][];
-        for (int slot = 0; slot < answers.length; slot++) {
-            ReadResult answer = answers[slot];
+        var missingRows = new byte[route.peers.length][];
+        for (int slot = 0; slot < missingRows.length; slot++) {
+            ReadResult answer = (getSucceededMask() & (1 << slot)) == 0 ? null : getAnswer(slot);
             missingRows[slot] = answer == null ? merge.coveredRows() : reconciler.findMissingRows(answer, merge);
             if (answer != null && missingRows[slot].length == 0) {
                 holderMask |= 1 << slot;

@@ -38,11 +38,12 @@ final class ReadCoalescer {
         int slot = computeSlot(command);
         SharedRead read = waitingReads[slot];
         if (read == null || read.consistency != consistency || !read.command.equals(command)) {
-            read = new SharedRead(slot, command, consistency);
+            read = new SharedRead(slot, command, consistency, callback);
             waitingReads[slot] = read;
-            batcher.add(command.key(), read);
+            batcher.add(read);
+        } else {
+            read.addCallback(callback);
         }
-        read.callbacks.add(callback);
     }
 
     private static int computeSlot(ReadCommand command) {
@@ -51,27 +52,41 @@ final class ReadCoalescer {
         return (command.key().hashCode() + slicesHash) & (SLOT_COUNT - 1);
     }
 
-    private final class SharedRead implements Runnable, RequestCallback<ReadResult> {
+    private final class SharedRead extends ReadBatcher.Read {
         private final int slot;
         private final ReadCommand command;
         private final ConsistencyLevel consistency;
-        private final List<RequestCallback<ReadResult>> callbacks = new ArrayList<>(1);
+        private RequestCallback<ReadResult> callback;
 
-        SharedRead(int slot, ReadCommand command, ConsistencyLevel consistency) {
+        SharedRead(int slot, ReadCommand command, ConsistencyLevel consistency, RequestCallback<ReadResult> callback) {
+            super(command.key());
             this.slot = slot;
             this.command = command;
             this.consistency = consistency;
+            this.callback = callback;
+        }
+
+        void addCallback(RequestCallback<ReadResult> addedCallback) {
+            if (callback instanceof CallbackList list) {
+                list.callbacks.add(addedCallback);
+            } else {
+                callback = new CallbackList(new ArrayList<>(List.of(callback, addedCallback)));
+            }
         }
 
         @Override
-        public void run() {
+        protected void start() {
             waitingReads[slot] = null;
-            starter.startRead(command, consistency, callbacks.size() == 1 ? callbacks.getFirst() : this);
+            starter.startRead(command, consistency, callback);
         }
+    }
 
+    private record CallbackList(List<RequestCallback<ReadResult>> callbacks) implements RequestCallback<ReadResult> {
         @Override
         public void onSuccess(ReadResult result) {
-            callbacks.forEach(callback -> callback.onSuccess(result));
+            for (int index = 0; index < callbacks.size(); index++) {
+                callbacks.get(index).onSuccess(result);
+            }
         }
 
         @Override

@@ -4,6 +4,7 @@ import static dev.tutti.replication.request.RequestFailure.NotCoordinating.UNTRU
 
 import dev.tutti.cluster.metadata.QuorumPolicy;
 import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.cluster.time.RequestTime;
 import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.data.RangeScan;
 import dev.tutti.core.data.RangeScanScope;
@@ -77,14 +78,22 @@ final class ReadRequest extends CoordinatedRequest<ReadResult> {
 
     private boolean needsAllReplicas;
 
+    /** @param time read after the command's time, in the task that starts the request */
     ReadRequest(
             ReadCoordinator reads,
             ReadCommand command,
             @Nullable RangeScanScope rangeScan,
             @Nullable ReplicaBinding binding,
             ConsistencyLevel consistency,
+            RequestTime time,
             RequestCallback<ReadResult> callback) {
-        super(reads.context, command.key(), reads.context.pauseGuard.readWallOriginMicros(), consistency, callback);
+        super(
+                reads.context,
+                command.key(),
+                reads.context.pauseGuard.toWallOriginMicros(time),
+                time.monotonicNanos(),
+                consistency,
+                callback);
         this.reads = reads;
         this.command = command;
         this.rangeScan = rangeScan;
@@ -95,8 +104,8 @@ final class ReadRequest extends CoordinatedRequest<ReadResult> {
     @Override
     @Nullable
     protected RequestFailure startAttempt(TableMetadata table, Route route, int aliveMask, long nowNanos) {
-        // A jump since the command's time was read would falsify wallOriginMicros.
-        if (!context.shard.cluster().getTimeService().canCoordinate()) {
+        // The first attempt has the trusted time of its task.
+        if (nowNanos != startNanos && !context.shard.cluster().getTimeService().canCoordinate()) {
             return UNTRUSTED_CLOCK;
         }
         if (rangeScan != null && !context.routes.isOneGroup(table.keyspaceId(), rangeScan.ranges())) {
