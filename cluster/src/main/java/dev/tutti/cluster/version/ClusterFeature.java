@@ -22,6 +22,8 @@ public enum ClusterFeature {
     OMITTED_ELEMENT_TOMBSTONES(6),
     /** A read compares the expired cells that it omits without their values and expiry times. */
     HASHES_WITHOUT_EXPIRY(6),
+    /** A read request may have only a partition key, and then asks only for the replica's summary. */
+    SUMMARY_REQUESTS(6),
 
     /** Purging waits for the entries of logged batches, so a replay may write timestamps of any age. */
     UNLIMITED_BATCH_REPLAYS(6),

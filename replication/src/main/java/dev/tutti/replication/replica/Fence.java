@@ -6,6 +6,7 @@ import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.Tokens;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The metadata by which a coordinator routed a request.
@@ -28,6 +29,19 @@ public record Fence(long epoch, long version, long definitionEpoch) {
     }
 
     public static Fence readFrom(ByteReader input) {
-        return new Fence(input.readVarLong(), input.readVarLong(), input.readVarLong());
+        return readFrom(input, null);
+    }
+
+    /** Returns reusableFence itself if it equals the next fence in input. */
+    static Fence readFrom(ByteReader input, @Nullable Fence reusableFence) {
+        long epoch = input.readVarLong();
+        long version = input.readVarLong();
+        long definitionEpoch = input.readVarLong();
+        return reusableFence != null
+                        && reusableFence.epoch == epoch
+                        && reusableFence.version == version
+                        && reusableFence.definitionEpoch == definitionEpoch
+                ? reusableFence
+                : new Fence(epoch, version, definitionEpoch);
     }
 }

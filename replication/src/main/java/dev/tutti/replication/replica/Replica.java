@@ -15,6 +15,7 @@ import dev.tutti.replication.ShardContext;
 import dev.tutti.replication.convergence.Convergence;
 import dev.tutti.replication.convergence.PartitionSummarizer;
 import dev.tutti.replication.convergence.PartitionSummary;
+import dev.tutti.replication.convergence.ReadReadiness;
 import dev.tutti.replication.convergence.recovery.ReplicaEligibility;
 import dev.tutti.storage.Ingest;
 import dev.tutti.storage.ReadCallback;
@@ -189,6 +190,28 @@ public final class Replica {
         } else {
             read.start();
         }
+    }
+
+    /**
+     * Answers {@link ReplicaStatus#CONFIRMED} with the partition's summary. Unless the range is ready that proves nothing, and
+     * the coordinator sends a read, which may wait, or be refused or provisional.
+     */
+    public void summarizePartition(Fence fence, PartitionKey key, ReplicaResponder responder) {
+        shard.scheduler().recordLiveRequest();
+        int range = getRange(key);
+        TableMetadata table = checkFence(fence, key, range, responder);
+        if (table == null) {
+            return;
+        }
+        int keyspaceId = table.keyspaceId();
+        if (barrier.isSuspended(range) || eligibility.getReadReadiness(keyspaceId, range) != ReadReadiness.READY) {
+            responder.recordSummary(PartitionSummary.UNKNOWN);
+            responder.respond(ReplicaStatus.CONFIRMED, Convergence.NO_WATERMARK);
+            return;
+        }
+        long watermark = convergence.getRangeWatermark(keyspaceId, range);
+        responder.recordSummary(convergence.getSummarizer().summarizePartition(keyspaceId, range, key));
+        responder.respond(ReplicaStatus.CONFIRMED, watermark);
     }
 
     private int getRange(PartitionKey key) {

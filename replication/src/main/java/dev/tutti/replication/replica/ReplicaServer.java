@@ -27,18 +27,22 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * request   requestId (8 bytes), slot (1 byte), {@link Fence}, {@link ReplicaRead} or {@link Mutation},
+ *           or a {@link PartitionKey} if the slot has {@link #SUMMARY_FLAG},
  *           for a write that needs a clock check the latest wall time at which it may be stored (8 bytes),
  *           or for the replay of a logged batch {@link #REPLAY_FLAG} (1 byte),
  *           or for a handover {@link #HANDOVER_FLAG} (1 byte) and its complete HLC time (8 bytes)
  * response  requestId, slot, {@link ReplicaStatus} (1 byte), detail (varint), {@link ReadResult},
  *           the trusted wall time or Long.MIN_VALUE (8 bytes),
  *           with {@link ReplicaRead#REPORTS_INCARNATION} the incarnation (8 bytes),
- *           or with {@link ReplicaRead#REPORTS_SUMMARY} the {@link PartitionSummary}, unless the read is refused at once
+ *           or with {@link ReplicaRead#REPORTS_SUMMARY} or that flag the {@link PartitionSummary}, unless the read is refused at once
  * </pre>
  */
 public final class ReplicaServer {
     public static final int REPLAY_FLAG = 1;
     public static final int HANDOVER_FLAG = 2;
+
+    /** In the slot of a read request: it is for {@link Replica#summarizePartition}. */
+    public static final int SUMMARY_FLAG = 0x80;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaServer.class);
 
@@ -66,6 +70,9 @@ public final class ReplicaServer {
 
     /** The last epoch whose fetch no request waited for. If that fetch failed, gossip delivers the epoch. */
     private long requestedEpoch;
+
+    /** Consecutive requests nearly always have equal fences. */
+    private Fence lastFence = new Fence(0, 0, 0);
 
     public ReplicaServer(ShardContext shard, Replica replica) {
         this.shard = shard;
@@ -99,7 +106,7 @@ public final class ReplicaServer {
         shard.transport().setHandler(type, (sender, payload) -> {
             var responder = new RemoteResponder(sender, MessageType.WRITE_RESPONSE, payload);
             shard.convergence().recordContact(sender.address());
-            Fence fence = Fence.readFrom(payload);
+            Fence fence = readFence(payload);
             int byteCount = payload.remaining();
             Operation operation = decoder.apply(payload);
             if (mustAwaitEpoch(fence, operation.key(), sender)) {
@@ -120,7 +127,7 @@ public final class ReplicaServer {
     private void handleWrite(Endpoint sender, ByteReader payload) {
         var responder = new RemoteResponder(sender, MessageType.WRITE_RESPONSE, payload);
         shard.convergence().recordContact(sender.address());
-        Fence fence = Fence.readFrom(payload);
+        Fence fence = readFence(payload);
         int byteCount = payload.remaining();
         Mutation mutation = Mutation.readFrom(payload);
         if (!RowOrder.isAscending(mutation.rows())) {
@@ -162,8 +169,12 @@ public final class ReplicaServer {
     private void handleRead(Endpoint sender, ByteReader payload) {
         var responder = new RemoteResponder(sender, MessageType.READ_RESPONSE, payload);
         shard.convergence().recordContact(sender.address());
-        Fence fence = Fence.readFrom(payload);
+        Fence fence = readFence(payload);
         int byteCount = payload.remaining();
+        if ((responder.slot & SUMMARY_FLAG) != 0) {
+            handleSummaryRequest(fence, byteCount, PartitionKey.readFrom(payload), responder);
+            return;
+        }
         ReplicaRead request = ReplicaRead.readFrom(payload);
         responder.reportsIncarnation = request.hasFlag(ReplicaRead.REPORTS_INCARNATION);
         var read = new QueuedRead(fence, request, responder);
@@ -174,6 +185,19 @@ public final class ReplicaServer {
         } else {
             readBatcher.add(read);
         }
+    }
+
+    private void handleSummaryRequest(Fence fence, int byteCount, PartitionKey key, RemoteResponder responder) {
+        if (mustAwaitEpoch(fence, key, responder.coordinator)) {
+            runAfterFetch(fence, byteCount, responder, () -> replica.summarizePartition(fence, key, responder));
+        } else {
+            replica.summarizePartition(fence, key, responder);
+        }
+    }
+
+    private Fence readFence(ByteReader payload) {
+        lastFence = Fence.readFrom(payload, lastFence);
+        return lastFence;
     }
 
     /** An epoch that moved only other ranges is fetched while the request runs, since that takes milliseconds. */
@@ -252,7 +276,7 @@ public final class ReplicaServer {
         boolean trySend(ReplicaStatus status, long detail, ReadResult result) {
             message.clear()
                     .writeLong(requestId)
-                    .writeByte(slot)
+                    .writeByte(slot & ~SUMMARY_FLAG)
                     .writeByte(status.ordinal())
                     .writeVarLong(detail);
             result.writeTo(message);

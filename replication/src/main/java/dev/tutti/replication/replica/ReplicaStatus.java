@@ -30,7 +30,7 @@ public enum ReplicaStatus {
     EXCEEDS_RESERVATION("has a result for which no memory is reserved"),
     /** The detail is the highest ballot that the replica has promised. */
     PREEMPTED("has promised a later conditional statement on the partition"),
-    /** Like OK, for a read that the replica answers with its summary alone; see {@link ReplicaRead#MAY_CONFIRM}. */
+    /** Like OK, for a read that the replica answers with its summary alone; see {@link ReplicaRead#MAY_CONFIRM} and {@link Replica#summarizePartition}. */
     CONFIRMED("succeeded"),
     /** The write was not stored. The detail is 1 if its latest time has passed, and 0 if the replica's clock is uncertain. */
     CLOCK_UNCONFIRMED("cannot confirm the coordinator's clock");

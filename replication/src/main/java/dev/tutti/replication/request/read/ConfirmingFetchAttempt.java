@@ -1,5 +1,6 @@
 package dev.tutti.replication.request.read;
 
+import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
@@ -7,6 +8,7 @@ import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.RowListWriter;
 import dev.tutti.replication.convergence.PartitionSummary;
 import dev.tutti.replication.replica.ReplicaRead;
+import dev.tutti.replication.replica.ReplicaServer;
 import dev.tutti.replication.replica.ReplicaStatus;
 import dev.tutti.replication.request.ConfirmationOutcome;
 import dev.tutti.replication.request.routing.Route;
@@ -51,23 +53,49 @@ final class ConfirmingFetchAttempt extends FetchAttempt {
         route.secondRequestDebt = Math.max(0, route.secondRequestDebt - 1);
     }
 
+    /** Asks for the summary alone if the source's shows that the proof will almost certainly succeed. */
     @Override
-    ReplicaRead createRead(int slot, int flags) {
+    boolean tryReplaceRead(int slot, long nowNanos) {
         summaries[slot] = null;
         sourceMask &= ~(1 << slot);
-        int expectedSourceMask = sourceMask & getExpectedMask();
-        if (expectedSourceMask == 0 || isSample || (unprovenMask & (1 << slot)) != 0) {
+        PartitionSummary source = mustReadRows(slot) ? null : getSourceSummary();
+        if (source == null
+                || slot == route.localSlot
+                || !source.isRepaired(read.reads.boundSkewMicros)
+                || !canAffordSecondRequest()
+                || !context.shard.metadata().get().isEnabled(ClusterFeature.SUMMARY_REQUESTS)) {
+            return false;
+        }
+        command.key().writeTo(beginMessage(slot | ReplicaServer.SUMMARY_FLAG));
+        sendRead(slot, nowNanos);
+        return true;
+    }
+
+    @Override
+    ReplicaRead createRead(int slot, int flags) {
+        if (mustReadRows(slot)) {
             sourceMask |= 1 << slot;
             return createRead(flags | ReplicaRead.REPORTS_SUMMARY, null);
         }
         // A remote source's summary is still unknown, so the replica has to guess whether its own will suffice.
-        PartitionSummary source = summaries[Integer.numberOfTrailingZeros(expectedSourceMask)];
-        boolean mayConfirm = source == null
-                ? route.secondRequestDebt < MAX_SECOND_REQUEST_BURST * READS_PER_SECOND_REQUEST
-                : source.isRepaired(0);
+        PartitionSummary source = getSourceSummary();
+        boolean mayConfirm = source == null ? canAffordSecondRequest() : source.isRepaired(0);
         return mayConfirm
                 ? createRead(flags | ReplicaRead.REPORTS_SUMMARY | ReplicaRead.MAY_CONFIRM, source)
                 : createRead(flags, null);
+    }
+
+    private boolean mustReadRows(int slot) {
+        return (sourceMask & getExpectedMask()) == 0 || isSample || (unprovenMask & (1 << slot)) != 0;
+    }
+
+    /** Call this only while a source is expected to succeed. */
+    private @Nullable PartitionSummary getSourceSummary() {
+        return summaries[Integer.numberOfTrailingZeros(sourceMask & getExpectedMask())];
+    }
+
+    private boolean canAffordSecondRequest() {
+        return route.secondRequestDebt < MAX_SECOND_REQUEST_BURST * READS_PER_SECOND_REQUEST;
     }
 
     @Override
@@ -116,7 +144,7 @@ final class ConfirmingFetchAttempt extends FetchAttempt {
     @Override
     boolean releaseConditionalAnswers() {
         int conditionalMask = getConditionalMask();
-        if (conditionalMask == 0 || (getReaderMask() == 0 && (sourceMask & getAwaitedMask()) != 0)) {
+        if (conditionalMask == 0 || (getReaderMask() == 0 && mayAwaitedSourceProveAny(conditionalMask))) {
             return false;
         }
         unprovenMask |= conditionalMask;
@@ -125,6 +153,19 @@ final class ConfirmingFetchAttempt extends FetchAttempt {
             recordRetryable(Integer.numberOfTrailingZeros(mask));
         }
         return true;
+    }
+
+    /** A local source's summary precedes its rows, so a second request need not wait for its disk. */
+    private boolean mayAwaitedSourceProveAny(int conditionalMask) {
+        for (int sources = sourceMask & getAwaitedMask(); sources != 0; sources &= sources - 1) {
+            int sourceSlot = Integer.numberOfTrailingZeros(sources);
+            for (int mask = conditionalMask; mask != 0; mask &= mask - 1) {
+                if (summaries[sourceSlot] == null || areProvenEqual(sourceSlot, Integer.numberOfTrailingZeros(mask))) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     /** Returns the replicas that have read the partition and answered. */

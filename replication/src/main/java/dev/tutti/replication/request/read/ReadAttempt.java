@@ -58,7 +58,7 @@ abstract class ReadAttempt extends Attempt {
     abstract void abandon();
 
     /** Returns whether the attempt has taken care of the awaited slot, so that no read is sent to it. */
-    boolean tryReplaceRead(int slot) {
+    boolean tryReplaceRead(int slot, long nowNanos) {
         return false;
     }
 
@@ -258,7 +258,7 @@ abstract class ReadAttempt extends Attempt {
 
     private void ask(int slot, long nowNanos) {
         recordRequest(1 << slot);
-        if (tryReplaceRead(slot)) {
+        if (tryReplaceRead(slot, nowNanos)) {
             return;
         }
         int lastResortFlags = ReplicaRead.ACCEPTS_PROVISIONAL
@@ -275,12 +275,16 @@ abstract class ReadAttempt extends Attempt {
             context.replica.read(route.fence, replicaRead, new LocalResponder(context.attempts, getId()));
             return;
         }
-        CoordinatorPeer peer = route.peers[slot];
         replicaRead.writeTo(beginMessage(slot));
+        sendRead(slot, nowNanos);
+    }
+
+    /** Sends the buffer of {@link #beginMessage} as a read request. */
+    final void sendRead(int slot, long nowNanos) {
         if (!sendMessage(slot, MessageType.READ_REQUEST)) {
             receive(slot, ReplicaStatus.UNREACHABLE, 0, ReadResult.EMPTY);
         } else if (!read.isPaced()) {
-            peer.recordReadSent(nowNanos);
+            route.peers[slot].recordReadSent(nowNanos);
         }
     }
 }

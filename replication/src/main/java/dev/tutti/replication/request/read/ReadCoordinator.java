@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReadCoordinator {
     final CoordinatorContext context;
     final Reusable<Reconciler> reconciler = new Reusable<>(Reconciler::new);
+    final long boundSkewMicros;
     long hedgedReadCount;
     long repairedReadCount;
     long confirmableReadCount;
@@ -40,6 +41,7 @@ public final class ReadCoordinator {
     public ReadCoordinator(CoordinatorContext context) {
         this.context = context;
         timeService = context.shard.cluster().getTimeService();
+        boundSkewMicros = context.shard.convergence().getSummarizer().getBoundSkewMicros();
         var batcher = new ReadBatcher(context.shard.loop(), this::prepareBatch);
         guardedReads = new ReadCoalescer(
                 batcher,
