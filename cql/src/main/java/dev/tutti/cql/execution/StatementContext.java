@@ -337,7 +337,11 @@ public final class StatementContext extends SlotHolder {
         }
         pool.releaseSlots(this);
         addWork(0, memory.getBodyBytes());
-        session.getCost().recordWork(Math.max(workNanos, CostEstimate.REQUEST_NANOS), kind != RequestKind.OTHER);
+        // A statement that timed out or was refused has done only a part of its work, and must not lower the estimate.
+        boolean isIncomplete = isRefused || error == ErrorCode.READ_TIMEOUT || error == ErrorCode.WRITE_TIMEOUT;
+        if (!isIncomplete || workNanos > session.getCost().getNanos()) {
+            session.getCost().recordWork(Math.max(workNanos, CostEstimate.REQUEST_NANOS), kind != RequestKind.OTHER);
+        }
         getGate().scheduleStart();
     }
 
