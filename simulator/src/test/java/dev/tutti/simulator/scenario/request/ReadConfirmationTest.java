@@ -12,8 +12,10 @@ import dev.tutti.core.data.RowSlice;
 import dev.tutti.core.data.Tokens;
 import dev.tutti.core.runtime.MessageType;
 import dev.tutti.replication.DiskOverride;
+import dev.tutti.replication.replica.ReplicaServer;
 import dev.tutti.replication.request.ConfirmationOutcome;
 import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.replication.request.RequestFailure;
 import dev.tutti.replication.request.RequestStatistics;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.model.Atom;
@@ -23,6 +25,7 @@ import dev.tutti.simulator.workload.Client;
 import dev.tutti.testkit.simulation.SimulatedDisk;
 import dev.tutti.testkit.simulation.SimulatedNetwork.Message;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -53,6 +56,51 @@ class ReadConfirmationTest {
 
         assertThat(countStorageReads(coordinator, consistency, 1)).isOne();
         assertThat(countOutcome(coordinator, ConfirmationOutcome.CONFIRMED)).isOne();
+    }
+
+    @Test
+    void sendsNoCommandToConfirmRepairedPartition() {
+        writeRepairedValue(0, 1);
+        List<Message> requests = recordReadRequests();
+
+        assertThat(countStorageReads(scenario.getNode(0), QUORUM, 1)).isOne();
+        assertThat(requests).singleElement().matches(ReadConfirmationTest::isSummaryRequest);
+    }
+
+    @Test
+    void requestsRowsOfUnprovenSummaryWhileOwnReadWaitsForDisk() {
+        SimulatedNode coordinator = scenario.getNode(0);
+        writeRepairedValue(0, 1);
+        scenario.flush(coordinator);
+        scenario.pauseRepair();
+        scenario.writeOnlyTo(getNodes(1, 2), key, scenario.createValue(0, 2));
+        coordinator.getMachine().getDisk().setCacheMissProbability(1);
+        coordinator.getProcess().stallDisk(TimeUnit.SECONDS.toNanos(10));
+        List<Message> requests = recordReadRequests();
+
+        assertThat(readValues(coordinator, QUORUM)).containsExactly(2);
+        assertThat(requests.getFirst()).matches(ReadConfirmationTest::isSummaryRequest);
+        assertThat(requests.get(1).target()).isEqualTo(requests.getFirst().target());
+    }
+
+    /** The replica's summary would prove equality, but it may have restarted from an old disk. */
+    @Test
+    void confirmsNothingBeforeDiskIsConfirmed() {
+        SimulatedNode coordinator = scenario.getNode(0);
+        SimulatedNode restarted = getPeer(coordinator, 0);
+        writeRepairedValue(0, 1);
+        scenario.converge();
+        getPeer(coordinator, 1).getMachine().losePower();
+        scenario.rebootWithoutPulls(List.of(restarted));
+        scenario.simulation.runFor(REPAIR_TIME);
+        List<Message> requests = recordReadRequests();
+
+        var command = new ReadCommand(key, List.of(RowSlice.ALL), false, 100, 0);
+        Object outcome = scenario.<ReadResult>callDataService(
+                coordinator, (service, callback) -> service.read(command, QUORUM, callback));
+
+        assertThat(requests.getFirst()).matches(ReadConfirmationTest::isSummaryRequest);
+        assertThat(outcome).isInstanceOf(RequestFailure.Unavailable.class);
     }
 
     @ParameterizedTest
@@ -431,6 +479,23 @@ class ReadConfirmationTest {
         scenario.simulation
                 .getNetwork()
                 .setDropFilter(filter.or(message -> message.getRpcMethod().startsWith("hints.")));
+    }
+
+    /** Stops repair, and returns a list that receives all later read requests. */
+    private List<Message> recordReadRequests() {
+        var requests = new ArrayList<Message>();
+        dropMessages(message -> {
+            if (message.type() == MessageType.READ_REQUEST) {
+                requests.add(message);
+            }
+            return message.getRpcMethod().startsWith("round")
+                    || message.getRpcMethod().equals("pull.open");
+        });
+        return requests;
+    }
+
+    private static boolean isSummaryRequest(Message request) {
+        return (request.payload()[Long.BYTES] & ReplicaServer.SUMMARY_FLAG) != 0;
     }
 
     private static Predicate<Message> isRoundWith(SimulatedNode node) {
