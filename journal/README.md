@@ -352,6 +352,7 @@
 - [The limits on a statement's cost refused statements that b18cc03 served](bugs/limits/cost-limits-refuse-valid-statements.md)
 - [Requests that waited at a replica held unreserved memory](bugs/limits/deferred-requests-unreserved.md)
 - [Sorted files exhausted the descriptors](bugs/limits/descriptor-exhaustion.md)
+- [Expensive reads that failed put their connections in the cheapest class](bugs/limits/failed-counts-look-cheap.md)
 - [A schema change after a failed one skipped the survey of the heaps](bugs/limits/heap-survey-skipped-after-timeout.md)
 - [Statements that end at once blocked the loop](bugs/limits/inline-statements-block-loop.md)
 - [Invalid frames were accepted](bugs/limits/invalid-frames-accepted.md)
