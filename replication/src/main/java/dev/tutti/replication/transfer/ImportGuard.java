@@ -9,4 +9,12 @@ public interface ImportGuard {
      * @throws TransferException if the rows may no longer be applied
      */
     void checkImport(long sourcePosition);
+
+    /**
+     * Follows {@link #checkImport} in the same task, before the atoms of a range are handed to storage.
+     *
+     * @param rangeIndex an index of {@link TransferScope#ranges}
+     * @param minHlcTime none of the atoms has a lower HLC time
+     */
+    default void recordAtoms(int rangeIndex, long minHlcTime) {}
 }

@@ -3,8 +3,10 @@ package dev.tutti.replication.transfer;
 import dev.tutti.cluster.metadata.InternalTable;
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.data.AtomCursor;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.RowFragments;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.storage.Ingest;
@@ -13,6 +15,7 @@ import dev.tutti.storage.WriteAdmission;
 import dev.tutti.storage.WriteCallback;
 import dev.tutti.storage.file.IncomingFile;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -39,6 +42,9 @@ final class RowImporter implements WriteCallback {
     /** Written like stagedKey. */
     private boolean mayHaveInternalRows;
 
+    /** Per range of scope, a lower bound of the HLC times that were staged. Written like stagedKey. */
+    private final long[] stagedMinHlcTimes;
+
     private long ingestBytes;
     private long receivedBytes;
     private long sourcePosition;
@@ -55,6 +61,9 @@ final class RowImporter implements WriteCallback {
         this.context = context;
         this.scope = scope;
         this.guard = guard;
+        stagedMinHlcTimes = new long[scope.ranges().length];
+        // The rows of a snapshot are not parsed, and its shipped files not even opened.
+        Arrays.fill(stagedMinHlcTimes, commitsAtOnce || scope.purpose() == Purpose.BOOTSTRAP ? 0 : Long.MAX_VALUE);
     }
 
     /**
@@ -216,6 +225,9 @@ final class RowImporter implements WriteCallback {
             return CompletableFuture.completedFuture(null);
         }
         guard.checkImport(sourcePosition);
+        for (int index = 0; index < stagedMinHlcTimes.length; index++) {
+            guard.recordAtoms(index, stagedMinHlcTimes[index]);
+        }
         // A file bypasses the log, and must not become durable before what the guard has logged.
         return context.storage()
                 .awaitDurable()
@@ -233,9 +245,26 @@ final class RowImporter implements WriteCallback {
             stagedKey = key;
             recordKey(key);
             int rowsLength = input.readVarInt();
-            file.append(key, input.array(), input.skip(rowsLength), rowsLength);
+            int rowsOffset = input.skip(rowsLength);
+            file.append(key, input.array(), rowsOffset, rowsLength);
+            int index = scope.findRangeIndex(key, context.rangeCount());
+            if (stagedMinHlcTimes[index] > 0) {
+                stagedMinHlcTimes[index] =
+                        Math.min(stagedMinHlcTimes[index], findMinHlcTime(input.array(), rowsOffset, rowsLength));
+            }
         }
         return file;
+    }
+
+    private static long findMinHlcTime(byte[] rows, int offset, int length) {
+        long minHlcTime = Long.MAX_VALUE;
+        var atom = new AtomCursor();
+        for (RowCursor row = new RowCursor().reset(rows, offset, length); row.next(); ) {
+            for (boolean hasAtom = atom.reset(row).next(); hasAtom; hasAtom = atom.nextDistinct()) {
+                minHlcTime = Math.min(minHlcTime, atom.hlcTime());
+            }
+        }
+        return minHlcTime;
     }
 
     private CompletableFuture<Void> writeToLog(ByteReader input, boolean usesReserve) {
@@ -254,6 +283,9 @@ final class RowImporter implements WriteCallback {
         for (int count = 0; count < MAX_WRITES_PER_SLICE && (refusedWrite != null || input.hasRemaining()); count++) {
             Mutation mutation = refusedWrite != null ? refusedWrite : readMutation(input);
             recordKey(mutation.key());
+            guard.recordAtoms(
+                    scope.findRangeIndex(mutation.key(), context.rangeCount()),
+                    findMinHlcTime(mutation.rows(), 0, mutation.rows().length));
             WriteAdmission admission = usesReserve
                     ? context.storage().writeUrgently(mutation, this)
                     : context.storage().write(mutation, this);

@@ -5,7 +5,6 @@ import dev.tutti.core.data.AtomCursor;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.PurgeTime;
 import dev.tutti.core.data.RowCursor;
-import dev.tutti.core.data.Tokens;
 import dev.tutti.storage.PartitionScanner;
 import dev.tutti.storage.StorageException;
 import dev.tutti.storage.rows.AtomFilter;
@@ -163,7 +162,7 @@ final class ScopedScanner implements AutoCloseable {
         isFirstRow = true;
         beginRows();
         partitionHash = Bytes.computeHash(key.bytes()) + key.tableId();
-        minHlcTime = scope.minHlcTimes()[Arrays.binarySearch(scope.ranges(), Tokens.getRange(key.token(), rangeCount))];
+        minHlcTime = scope.minHlcTimes()[scope.findRangeIndex(key, rangeCount)];
     }
 
     /** The selected atoms of the scanner's partition, up to the next pause between rows. */

@@ -3,6 +3,7 @@ package dev.tutti.replication.transfer;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.Tokens;
 import dev.tutti.storage.ScanRequest;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -52,6 +53,11 @@ public record TransferScope(
         // HLC times are positive, and without a bound storage does not parse the atoms.
         return new ScanRequest(
                 tableIds, getRangeSet(), lowestMinHlcTime > 0 ? lowestMinHlcTime : ScanRequest.ALL_HLC_TIMES, afterKey);
+    }
+
+    /** Returns the index in ranges of the range of key, which must be among them. */
+    int findRangeIndex(PartitionKey key, int rangeCount) {
+        return Arrays.binarySearch(ranges, Tokens.getRange(key.token(), rangeCount));
     }
 
     long getLowestMinHlcTime() {

@@ -160,7 +160,17 @@ public final class Pull {
 
     private CompletableFuture<Void> receiveRows(PullResponse response) {
         TransferScope scope = request.scope().withMinHlcTimes(response.minHlcTimes());
-        ImportGuard guard = position -> checkImport(response.position().withPosition(position));
+        var guard = new ImportGuard() {
+            @Override
+            public void checkImport(long sourcePosition) {
+                Pull.this.checkImport(response.position().withPosition(sourcePosition));
+            }
+
+            @Override
+            public void recordAtoms(int rangeIndex, long minHlcTime) {
+                links.get(rangeIndex).recordImportedAtoms(minHlcTime);
+            }
+        };
         RowBatch rows = response.rows();
         if (rows != null) {
             return TransferReceiver.applyBatch(

@@ -138,7 +138,9 @@ public final class PullResponder {
                             .toArray(),
                     Pull.collect(links, link -> link.replica.total.getValue(hlcTime)),
                     Pull.collect(links, link -> link.replica.getCompleteHlcTime()),
-                    Pull.collect(links, ReplicaLink::getImportToken),
+                    IntStream.range(0, links.size())
+                            .mapToLong(this::chooseImportToken)
+                            .toArray(),
                     coversKeyspace(scope) ? shard.purgeRules().getTimestampFloors() : List.of(),
                     shard.rollbacks().getDurablePosition(),
                     table.getRestarts().getToken(),
@@ -153,13 +155,16 @@ public final class PullResponder {
             return partition == null ? openSession() : readPartition(partition);
         }
 
-        /** An import from a third replica can add atoms below the pair watermark, which then bounds nothing. */
+        /** An import from a third replica can add atoms below the pair watermark, so the scan starts below them. */
         private long chooseMinHlcTime(int index) {
             long completeHlcTime = request.scope().minHlcTimes()[index];
-            long token = request.importTokens()[index];
-            return token != ReplicaLink.NO_TOKEN && token == links.get(index).getImportToken()
-                    ? Math.max(completeHlcTime, request.syncedHlcTimes()[index])
-                    : completeHlcTime;
+            long unchangedHlcTime = links.get(index).getUnchangedHlcTime(request.importTokens()[index]);
+            return Math.max(completeHlcTime, Math.min(request.syncedHlcTimes()[index], unchangedHlcTime));
+        }
+
+        private long chooseImportToken(int index) {
+            ReplicaLink link = links.get(index);
+            return coversKeyspace(scope) ? link.issueImportToken(request.importTokens()[index]) : link.getImportToken();
         }
 
         private boolean isValid() {

@@ -419,7 +419,10 @@ public final class PullScheduler {
             link.recordPulledVersion(pull.getVersion(index));
             // A source that has not checked its disk against this shard's observed log position covers nobody.
             link.recordPulledSource(isObserved ? response.flags()[index] : 0, response.enforcedEpoch());
-            link.setPulledImportToken(isObserved ? response.importTokens()[index] : ReplicaLink.NO_TOKEN);
+            // A source sends no token during an import. It can still bound its imports since the earlier one.
+            long token = response.importTokens()[index];
+            long latestToken = token == ReplicaLink.NO_TOKEN ? link.getPulledImportToken() : token;
+            link.setPulledImportToken(isObserved ? latestToken : ReplicaLink.NO_TOKEN);
             Long localTotal = localTotals[index];
             if (localTotal == null) {
                 link.requirePull();

@@ -575,7 +575,7 @@ public final class RangeReplica {
     /** Makes every peer scan this copy again, from its own completeHlcTime. */
     private void invalidatePeerProgress(RandomGenerator random) {
         total.replaceSalt(random);
-        links.forEach(link -> link.replaceImportToken(keyspace.createImportToken(random)));
+        links.forEach(link -> link.revokeImportTokens(keyspace.createImportToken(random)));
     }
 
     @Override

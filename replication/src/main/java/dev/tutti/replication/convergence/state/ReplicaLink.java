@@ -44,6 +44,7 @@ public final class ReplicaLink {
     private long pulledHlcTime = Convergence.NO_WATERMARK;
 
     private long importToken;
+    private final ImportHistory importHistory = new ImportHistory();
 
     /** Whether importToken is that of an earlier start. */
     private boolean isTokenRestored;
@@ -186,7 +187,7 @@ public final class ReplicaLink {
         return replica.total.getValue(hlcTime) + totalOffset;
     }
 
-    /** Returns the peer's import token when the last completed pull began. */
+    /** Returns the last import token of the peer that a completed pull has brought. */
     public long getPulledImportToken() {
         return pulledImportToken;
     }
@@ -224,7 +225,29 @@ public final class ReplicaLink {
         return isTokenRestored && !peer.hasRecordedStart();
     }
 
-    void replaceImportToken(long newToken) {
+    /**
+     * Returns the HLC time up to which this replica has gained no atom from a third one since it sent token to the peer.
+     * The peer's pair watermark bounds a scan only up to there.
+     */
+    public long getUnchangedHlcTime(long token) {
+        return token != NO_TOKEN && token == getImportToken()
+                ? Long.MAX_VALUE
+                : importHistory.getUnchangedHlcTime(token);
+    }
+
+    /** Returns the import token for the response to a pull of the whole range, whose request had requestToken. */
+    public long issueImportToken(long requestToken) {
+        importHistory.recordPull(requestToken, getImportToken());
+        return getImportToken();
+    }
+
+    /** Makes every token that the peer may hold bound nothing. */
+    void revokeImportTokens(long newToken) {
+        replaceImportToken(newToken);
+        importHistory.clear();
+    }
+
+    private void replaceImportToken(long newToken) {
         importToken = newToken;
         isTokenRestored = false;
         revokeStoredCopy();
@@ -255,6 +278,15 @@ public final class ReplicaLink {
         runningImportCount++;
         replica.imports.recordStart();
         replaceOtherTokens(random);
+    }
+
+    /** Call this during an import, before atoms whose least HLC time is minHlcTime are handed to storage. */
+    public void recordImportedAtoms(long minHlcTime) {
+        for (ReplicaLink other : replica.getLinks()) {
+            if (!other.equals(this)) {
+                other.importHistory.recordImport(minHlcTime);
+            }
+        }
     }
 
     public void recordImportEnd() {

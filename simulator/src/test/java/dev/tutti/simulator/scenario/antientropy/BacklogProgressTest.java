@@ -3,11 +3,11 @@ package dev.tutti.simulator.scenario.antientropy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.metadata.ReplicaSet;
+import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.runtime.MessageType;
 import dev.tutti.replication.convergence.pull.RangePull;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.scenario.Scenario;
-import dev.tutti.testkit.junit.ExpectedFailure;
 import dev.tutti.testkit.simulation.SimulatedNetwork.Message;
 import java.time.Duration;
 import java.util.HashMap;
@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
  * The receiver has pulled the backlog of source. No node can pull unresponsivePeer, so every completeHlcTime stays
  * below that backlog.
  */
-class BacklogKnownIssuesTest {
+class BacklogProgressTest {
     private static final int BACKLOG_ROW_COUNT = 200;
     private static final int RECENT_ROW_COUNT = 30;
     private static final Duration SETTLE_TIME = Duration.ofSeconds(8);
@@ -55,7 +55,6 @@ class BacklogKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure("rows compared after the ring change")
     void skipsPulledBacklogAfterImportAndRingChange() {
         importRecentRowsIntoSource();
 
@@ -72,7 +71,6 @@ class BacklogKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure("rows compared after the missed writes")
     void skipsPulledBacklogAfterImportAndMissedWrites() {
         importRecentRowsIntoSource();
         writeRecentRows(source, 1);
@@ -80,6 +78,31 @@ class BacklogKnownIssuesTest {
         assertThat(countComparedRows())
                 .as("rows compared after the missed writes")
                 .isLessThanOrEqualTo(3 * RECENT_ROW_COUNT);
+    }
+
+    @Test
+    void scansBelowPairWatermarkAfterImportOfOlderRow() {
+        PartitionKey key = scenario.createKey(BACKLOG_ROW_COUNT);
+        dropPullsFromOtherPeer(List.of(receiver, source));
+        scenario.writeOnlyTo(List.of(otherPeer), key, scenario.createValue(0, 7));
+        scenario.simulation.runFor(SETTLE_TIME);
+        dropPullsFromOtherPeer(List.of(receiver));
+        scenario.simulation.runFor(SETTLE_TIME);
+        assertThat(scenario.getCopy(source, key)).containsExactly(7);
+        writeRecentRows(source, 1);
+
+        assertThat(countComparedRows()).isLessThanOrEqualTo(3 * RECENT_ROW_COUNT);
+        assertThat(scenario.getCopy(receiver, key)).containsExactly(7, 2);
+    }
+
+    private void dropPullsFromOtherPeer(List<SimulatedNode> nodes) {
+        List<String> addresses = nodes.stream().map(SimulatedNode::getAddress).toList();
+        scenario.simulation
+                .getNetwork()
+                .setDropFilter(message -> isDropped(message)
+                        || (message.getRpcMethod().equals("pull.open")
+                                && message.target().address().equals(otherPeer.getAddress())
+                                && addresses.contains(message.sender().address())));
     }
 
     /** The rows are newer than the pair watermark that covers the backlog. */
