@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one shard's background slices within the {@link BackgroundController}'s shares. Each slice pays its processor
- * time to one {@link Throttle}, and the time that it was blocked to another. Elapsed time would charge it for waiting on a busy
+ * time from one {@link Credit}, and the time that it was blocked from another. Elapsed time would charge it for waiting on a busy
  * processor, and starve it just when the floor matters. {@link SliceQueue} decides which slice runs next. Confined to the
  * shard's event loop.
  */
@@ -23,18 +23,23 @@ public final class PacedScheduler implements BackgroundScheduler, RequestPacer {
     /** Bounds how long a job kind loses its turn after an unusually long slice. */
     private static final long MAX_CHARGE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    /** One slice can use the processor while another waits for the disk. */
+    /** Per lane. One slice can use the processor while another waits for the disk. */
     private static final int MAX_RUNNING_COUNT = 2;
 
     private final EventLoop loop;
     private final Throttle processor;
     private final Throttle disk;
-    private final SliceQueue waitingSlices = new SliceQueue();
+
+    /**
+     * A transfer has one short slice at a time. In one lane, each would wait for the long slices of a compaction and for
+     * the pause that follows them. See journal/design/background-scheduler.md.
+     */
+    private final Lane convergence;
+
+    private final Lane maintenance;
     private final LiveTraffic traffic;
     private int liveRequestCount;
     private long liveCountStartNanos;
-    private int runningCount;
-    private boolean isWakeupScheduled;
 
     public PacedScheduler(EventLoop loop, BackgroundController controller) {
         this.loop = loop;
@@ -43,6 +48,8 @@ public final class PacedScheduler implements BackgroundScheduler, RequestPacer {
         liveCountStartNanos = nowNanos;
         processor = new Throttle(controller.getProcessor(), nowNanos);
         disk = new Throttle(controller.getDisk(), nowNanos);
+        convergence = new Lane(controller, nowNanos);
+        maintenance = new Lane(controller, nowNanos);
     }
 
     /** Records the latency of a live request that this shard coordinated or served. */
@@ -117,28 +124,50 @@ public final class PacedScheduler implements BackgroundScheduler, RequestPacer {
         if (slice.kind == JobKind.SCAN) {
             slice.timeout = loop.schedule(MAX_SCAN_DELAY_NANOS, slice::startOverdue);
         }
-        waitingSlices.add(slice.kind, slice);
-        startSlices();
+        slice.lane.waitingSlices.add(slice.kind, slice);
+        slice.lane.startSlices();
         return slice.result;
     }
 
-    private void startSlices() {
-        long nowNanos = loop.getClock().getMonotonicNanos();
-        long delayNanos = Math.max(processor.computeDelayNanos(nowNanos), disk.computeDelayNanos(nowNanos));
-        while (!waitingSlices.isEmpty() && runningCount < MAX_RUNNING_COUNT && delayNanos == 0) {
-            waitingSlices.removeNext().run();
+    private Lane getLane(JobKind kind) {
+        return kind == JobKind.REPAIR || kind == JobKind.MOVE || kind == JobKind.HINTS ? convergence : maintenance;
+    }
+
+    /** Job kinds that share their credits and their running slices. */
+    private final class Lane {
+        private final Credit processorCredit;
+        private final Credit diskCredit;
+        private final SliceQueue waitingSlices = new SliceQueue();
+        private int runningCount;
+        private boolean isWakeupScheduled;
+
+        Lane(BackgroundController controller, long nowNanos) {
+            processorCredit = new Credit(controller.getProcessor(), nowNanos);
+            diskCredit = new Credit(controller.getDisk(), nowNanos);
         }
-        if (!waitingSlices.isEmpty() && delayNanos > 0 && !isWakeupScheduled) {
-            isWakeupScheduled = true;
-            loop.schedule(delayNanos, () -> {
-                isWakeupScheduled = false;
-                startSlices();
-            });
+
+        void startSlices() {
+            long nowNanos = loop.getClock().getMonotonicNanos();
+            long delayNanos =
+                    Math.max(processorCredit.computeDelayNanos(nowNanos), diskCredit.computeDelayNanos(nowNanos));
+            processor.reportIfDue(nowNanos);
+            disk.reportIfDue(nowNanos);
+            while (!waitingSlices.isEmpty() && runningCount < MAX_RUNNING_COUNT && delayNanos == 0) {
+                waitingSlices.removeNext().run();
+            }
+            if (!waitingSlices.isEmpty() && delayNanos > 0 && !isWakeupScheduled) {
+                isWakeupScheduled = true;
+                loop.schedule(delayNanos, () -> {
+                    isWakeupScheduled = false;
+                    startSlices();
+                });
+            }
         }
     }
 
     private final class Slice<T> implements Runnable {
         private final JobKind kind;
+        private final Lane lane;
         private final Callable<T> task;
         private final boolean mayBlock;
         private final Function<Callable<T>, CompletableFuture<T>> starter;
@@ -153,13 +182,14 @@ public final class PacedScheduler implements BackgroundScheduler, RequestPacer {
         Slice(JobKind kind, Callable<T> task, boolean mayBlock, Function<Callable<T>, CompletableFuture<T>> starter) {
             this.mayBlock = mayBlock;
             this.kind = kind;
+            lane = getLane(kind);
             this.task = task;
             this.starter = starter;
         }
 
         /** Pays nothing, or overdue slices could keep the credit negative and starve all other kinds. */
         void startOverdue() {
-            waitingSlices.remove(kind, this);
+            lane.waitingSlices.remove(kind, this);
             var _ = loop.submitBlocking(WorkClass.READ, task).whenComplete(this::complete);
         }
 
@@ -176,20 +206,22 @@ public final class PacedScheduler implements BackgroundScheduler, RequestPacer {
             if (timeout != null) {
                 timeout.cancel();
             }
-            runningCount++;
+            lane.runningCount++;
             var _ = starter.apply(this::callAndMeasure).whenComplete((value, failure) -> {
-                runningCount--;
+                lane.runningCount--;
                 chargeTime();
                 complete(value, failure);
-                startSlices();
+                lane.startSlices();
             });
         }
 
         void chargeTime() {
             long nowNanos = loop.getClock().getMonotonicNanos();
-            processor.charge(nowNanos, cpuNanos);
-            disk.charge(nowNanos, blockedNanos);
-            waitingSlices.charge(kind, Math.min(cpuNanos + blockedNanos, MAX_CHARGE_NANOS));
+            processor.recordSlice(nowNanos, cpuNanos);
+            disk.recordSlice(nowNanos, blockedNanos);
+            lane.processorCredit.charge(nowNanos, cpuNanos);
+            lane.diskCredit.charge(nowNanos, blockedNanos);
+            lane.waitingSlices.charge(kind, Math.min(cpuNanos + blockedNanos, MAX_CHARGE_NANOS));
         }
 
         private T callAndMeasure() throws Exception {

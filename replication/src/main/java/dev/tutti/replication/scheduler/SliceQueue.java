@@ -8,19 +8,15 @@ import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Shares background time among job kinds by weight. Taking turns would not: a page of a transfer needs three short
- * slices, and each would wait for a long one of a compaction (journal/design/anti-entropy.md). Not thread-safe.
+ * Shares background time equally among job kinds. Taking turns would not, since their slices differ in length. Not thread-safe.
  */
 final class SliceQueue {
     /** How much of its unused time a kind keeps, so that it loses none while it waits for the network. */
     private static final long MAX_SAVED_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-    /** The weight of the kinds that make copies converge, relative to compaction and the audit. */
-    private static final int CONVERGENCE_WEIGHT = 3;
-
     private static final class Account {
         private final Queue<Runnable> slices = new ArrayDeque<>();
-        /** The time used, divided by the weight. */
+        /** The time used. */
         private long virtualNanos;
     }
 
@@ -61,10 +57,8 @@ final class SliceQueue {
     }
 
     void charge(JobKind kind, long elapsedNanos) {
-        boolean isMaintenance =
-                kind == JobKind.COMPACTION || kind == JobKind.AUDIT || kind == JobKind.SNAPSHOT || kind == JobKind.SCAN;
         // Every slice costs something, so that no kind can starve the others.
-        getAccount(kind).virtualNanos += Math.max(1, isMaintenance ? elapsedNanos : elapsedNanos / CONVERGENCE_WEIGHT);
+        getAccount(kind).virtualNanos += Math.max(1, elapsedNanos);
     }
 
     private Account getAccount(JobKind kind) {

@@ -17,6 +17,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -97,12 +98,33 @@ class PacedSchedulerTest {
     @Test
     void staysNearMinimumShareIfMoreSlowsRequests() {
         startSlowRequests(() -> !controller.getProcessor().isAtMinimum());
-        startEndlessJob(JobKind.REPAIR);
+        startEndlessJob(JobKind.AUDIT);
         startEndlessJob(JobKind.COMPACTION);
 
         // The controller tries one increment above the minimum in every second period.
         double expectedShare = BackgroundController.MIN_PROCESSOR_SHARE * (1 + BackgroundShare.RELATIVE_INCREMENT / 2);
         assertThat(measureShare()).isCloseTo(expectedShare, withinPercentage(5));
+    }
+
+    @Test
+    void givesTransferAndCompactionTheMinimumShareEach() {
+        long transferSliceNanos = SLICE_NANOS / 10;
+        var transferNanos = new AtomicLong();
+        startSlowRequests(() -> !controller.getProcessor().isAtMinimum());
+        startEndlessJob(JobKind.COMPACTION);
+        loop.requireSuccess(Futures.repeatWhile(
+                loop,
+                () -> scheduler
+                        .runOnLoop(JobKind.REPAIR, () -> {
+                            cpuNanos += transferSliceNanos;
+                            return transferNanos.addAndGet(transferSliceNanos);
+                        })
+                        .thenCompose(_ -> loop.delay(MILLISECOND_NANOS))
+                        .thenApply(_ -> true)));
+
+        double minShare = BackgroundController.MIN_PROCESSOR_SHARE;
+        assertThat(measureShare(transferNanos::get)).isBetween(minShare, 1.25 * minShare);
+        assertThat(measureShare(() -> cpuNanos - transferNanos.get())).isBetween(minShare, 1.25 * minShare);
     }
 
     @Test

@@ -13,14 +13,14 @@ class SliceQueueTest {
     private final Map<JobKind, Long> usedNanos = new EnumMap<>(JobKind.class);
 
     @Test
-    void sharesTimeByWeightWhateverTheSliceLengths() {
+    void sharesTimeEquallyWhateverTheSliceLengths() {
         addRepeatingSlice(JobKind.COMPACTION, 10_000_000);
         addRepeatingSlice(JobKind.REPAIR, 300_000);
 
         runSlices(10_000);
 
         assertThat(usedNanos.get(JobKind.REPAIR))
-                .isCloseTo(3 * usedNanos.getOrDefault(JobKind.COMPACTION, 0L), Percentage.withPercentage(5));
+                .isCloseTo(usedNanos.getOrDefault(JobKind.COMPACTION, 0L), Percentage.withPercentage(5));
     }
 
     @Test

@@ -19,7 +19,9 @@ public final class NodeThreads implements AutoCloseable {
     /** The number of concurrent disk reads, which keeps a solid-state disk's queue full. */
     private static final int READ_THREADS_PER_SHARD = 32;
 
-    private static final int BACKGROUND_THREADS_PER_SHARD = 2;
+    /** Two for each lane of the background scheduler. */
+    private static final int BACKGROUND_THREADS_PER_SHARD = 4;
+
     private static final long IDLE_THREAD_TIMEOUT_SECONDS = 60;
 
     private final List<ExecutorService> pools = new ArrayList<>();
