@@ -12,15 +12,15 @@ import org.jspecify.annotations.Nullable;
  * is sent and merged again. It therefore stops once the receiver has far more rows in the scope than the source, as
  * when it pulls from a replica that was away. Used by one thread at a time.
  */
-final class PageComparator {
+final class PageComparator implements AutoCloseable {
     /** Hashing about this many local rows costs as much as receiving one. */
     private static final int MAX_LOCAL_ROWS_PER_SOURCE_ROW = 8;
 
     private static final int FREE_LOCAL_ROW_COUNT = 1024;
 
-    private final ScopedScanner scanner;
     private final @Nullable LostRowCounter lostRows;
     private final LongArrayList rowHashes = new LongArrayList();
+    private ScopedScanner scanner;
     private long rowAllowance = FREE_LOCAL_ROW_COUNT;
     private boolean isStarted;
     private boolean hasRow;
@@ -29,6 +29,25 @@ final class PageComparator {
     PageComparator(ScopedScanner scanner, @Nullable LostRowCounter lostRows) {
         this.lostRows = lostRows;
         this.scanner = scanner;
+    }
+
+    /** Returns whether the comparison has stopped. */
+    boolean isStopped() {
+        return rowAllowance <= 0;
+    }
+
+    /** Resumes the comparison with other local rows, from the next {@link #beginPage}. Call it on the loop. */
+    void replaceScanner(ScopedScanner newScanner) {
+        scanner.close();
+        scanner = newScanner;
+        isStarted = false;
+        rowAllowance = FREE_LOCAL_ROW_COUNT;
+    }
+
+    /** Call it on the loop. */
+    @Override
+    public void close() {
+        scanner.close();
     }
 
     /** Starts the comparison with the next page, which has at least one row. */

@@ -1,12 +1,15 @@
 package dev.tutti.replication.transfer;
 
 import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.memory.MemoryPool;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.replication.transfer.TransferProtocol.PageRequest;
 import dev.tutti.replication.transfer.TransferProtocol.PageResponse;
 import dev.tutti.replication.transfer.TransferSource.OpenedSession;
+import java.util.Arrays;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +60,15 @@ public final class TransferReceiver {
     private long sourceRowCount;
     private long receivedRowCount;
     private long receivedBytes;
+    private long fetchNanos;
+    private int fetchCount;
+    private boolean isCancelled;
+
+    /** The first partition of the page in summary, or null if that is the first page. */
+    private @Nullable PartitionKey pageStartKey;
+
+    /** See {@link #setSourceReturnHlcTime}. It is 0 once the comparison has been limited to it. */
+    private long sourceReturnHlcTime;
 
     /** The caller must call {@link #run}, which releases the resources that this acquires. */
     public TransferReceiver(
@@ -128,11 +140,33 @@ public final class TransferReceiver {
                 deletions.hasRefusedRows());
     }
 
+    /**
+     * Says that the source was unreachable before hlcTime. If it turns out to lack most local rows, the comparison skips
+     * the atoms up to then, so that the rows which both have admitted since are still not sent.
+     */
+    public void setSourceReturnHlcTime(long hlcTime) {
+        sourceReturnHlcTime = hlcTime;
+    }
+
+    /** Returns the number of requests for pages that have ended. */
+    public int getFetchCount() {
+        return fetchCount;
+    }
+
+    /** Returns the time that those requests took. */
+    public long getFetchNanos() {
+        return fetchNanos;
+    }
+
+    /** Makes {@link #run} fail instead of requesting a further page. */
+    public void cancel() {
+        isCancelled = true;
+    }
+
     private CompletableFuture<Void> pullPages() {
-        var scanner = new ScopedScanner(context, localScope);
-        var comparator = new PageComparator(scanner, lostRows);
+        var comparator = new PageComparator(new ScopedScanner(context, localScope), lostRows);
         return Futures.repeatWhile(context.loop(), () -> pullPage(comparator)).whenComplete((_, _) -> {
-            scanner.close();
+            comparator.close();
             context.recordScannedBytes(purpose, comparator.getScannedBytes());
         });
     }
@@ -142,10 +176,21 @@ public final class TransferReceiver {
         if (page.rowCount() == 0 && page.end() == null && pageIndex == 0) {
             return CompletableFuture.completedFuture(false);
         }
+        if (isCancelled && page.end() != null) {
+            return CompletableFuture.failedFuture(new TransferException("the source is slower than another replica"));
+        }
         sourceRowCount += page.rowCount();
         return createPageRequest(comparator, page, pageIndex++)
-                .thenCompose(remote::fetchRows)
+                .thenCompose(this::fetchRows)
                 .thenCompose(response -> runningImport.thenApply(_ -> startImport(page, response)));
+    }
+
+    private CompletableFuture<PageResponse> fetchRows(PageRequest request) {
+        long startNanos = context.loop().getClock().getMonotonicNanos();
+        return remote.fetchRows(request).whenComplete((_, _) -> {
+            fetchNanos += context.loop().getClock().getMonotonicNanos() - startNanos;
+            fetchCount++;
+        });
     }
 
     private CompletableFuture<PageRequest> createPageRequest(PageComparator comparator, PageSummary page, int index) {
@@ -164,8 +209,23 @@ public final class TransferReceiver {
                         () -> comparator.hashRows(page, sliceBytes)
                                 ? Optional.<PageRequest>empty()
                                 : Optional.of(comparator.createRequest(sessionId, index, page)))
-                .thenCompose(request -> request.map(CompletableFuture::completedFuture)
-                        .orElseGet(() -> comparePage(comparator, page, index)));
+                .thenCompose(request -> {
+                    if (comparator.isStopped() && sourceReturnHlcTime > localScope.getLowestMinHlcTime()) {
+                        comparator.replaceScanner(openScannerSinceReturn());
+                        return createPageRequest(comparator, page, index);
+                    }
+                    return request.map(CompletableFuture::completedFuture)
+                            .orElseGet(() -> comparePage(comparator, page, index));
+                });
+    }
+
+    private ScopedScanner openScannerSinceReturn() {
+        TransferScope scope = localScope.withMinHlcTimes(Arrays.stream(localScope.minHlcTimes())
+                .map(hlcTime -> Math.max(hlcTime, sourceReturnHlcTime))
+                .toArray());
+        sourceReturnHlcTime = 0;
+        return new ScopedScanner(
+                context, scope, context.transferStore().openScanner(scope.toScanRequestFrom(pageStartKey)));
     }
 
     /** Returns whether another page follows. */
@@ -182,6 +242,8 @@ public final class TransferReceiver {
             return false;
         }
         summary = response.next();
+        pageStartKey = Objects.requireNonNull(page.end(), "only the last page has no end")
+                .key();
         return true;
     }
 }

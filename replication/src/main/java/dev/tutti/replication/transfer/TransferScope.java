@@ -47,9 +47,14 @@ public record TransferScope(
 
     /** Returns a request that selects at least the atoms of this scope. */
     public ScanRequest toScanRequest() {
+        return toScanRequestFrom(partition);
+    }
+
+    /** Like {@link #toScanRequest}, without the tokens below that of firstKey, unless that is null. */
+    ScanRequest toScanRequestFrom(@Nullable PartitionKey firstKey) {
         long lowestMinHlcTime = getLowestMinHlcTime();
         PartitionKey afterKey =
-                partition == null ? null : new PartitionKey(partition.tableId(), partition.token(), Bytes.EMPTY);
+                firstKey == null ? null : new PartitionKey(firstKey.tableId(), firstKey.token(), Bytes.EMPTY);
         // HLC times are positive, and without a bound storage does not parse the atoms.
         return new ScanRequest(
                 tableIds, getRangeSet(), lowestMinHlcTime > 0 ? lowestMinHlcTime : ScanRequest.ALL_HLC_TIMES, afterKey);

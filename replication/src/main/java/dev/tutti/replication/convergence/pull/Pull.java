@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -77,6 +78,7 @@ public final class Pull {
 
     private final long startNanos;
     private long checkedChangeCount = -1;
+    private long openDurationNanos;
     private boolean isImporting;
     private long observedSourcePosition = -1;
     private @Nullable TransferReceiver receiver;
@@ -122,6 +124,7 @@ public final class Pull {
         long[] pins = collect(links, link -> link.replica.pinWatermark());
         return context.transfer()
                 .callPeer(source.endpoint, PullProtocol.OPEN, request)
+                .whenComplete((_, _) -> openDurationNanos = context.getNowNanos() - startNanos)
                 .thenCompose(response -> {
                     Supplier<CompletableFuture<PullResponse>> receive = () -> {
                         openListener.accept(response);
@@ -141,6 +144,28 @@ public final class Pull {
 
     long getStartNanos() {
         return startNanos;
+    }
+
+    PeerShard getSource() {
+        return source;
+    }
+
+    List<ReplicaLink> getLinks() {
+        return links;
+    }
+
+    /** Returns how long the source has taken to answer a request, on average. One that is outstanding does not count. */
+    long getMeanResponseNanos() {
+        return receiver == null
+                ? openDurationNanos
+                : (openDurationNanos + receiver.getFetchNanos()) / (1 + receiver.getFetchCount());
+    }
+
+    /** Makes the pull fail before its next page, if it has been opened and has one. */
+    void cancel() {
+        if (receiver != null) {
+            receiver.cancel();
+        }
     }
 
     List<RangePull> listRangePulls() {
@@ -184,6 +209,10 @@ public final class Pull {
                 session,
                 guard,
                 isReplacingOldRows ? new DeferredDiscard(getDiscardBounds(), this::discardOldRows) : null);
+        if (advancesLinks) {
+            long reachableNanos = startNanos - source.getReachabilityChangeNanos();
+            receiver.setSourceReturnHlcTime(request.closedTimestamp() - TimeUnit.NANOSECONDS.toMicros(reachableNanos));
+        }
         return receiver.run();
     }
 

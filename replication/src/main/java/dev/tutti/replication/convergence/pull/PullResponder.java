@@ -16,6 +16,7 @@ import dev.tutti.replication.convergence.state.ConvergenceContext;
 import dev.tutti.replication.convergence.state.PeerShard;
 import dev.tutti.replication.convergence.state.RangeReplica;
 import dev.tutti.replication.convergence.state.ReplicaLink;
+import dev.tutti.replication.convergence.state.ReplicaLinks;
 import dev.tutti.replication.convergence.state.ReplicaTable;
 import dev.tutti.replication.transfer.Purpose;
 import dev.tutti.replication.transfer.RowBatch;
@@ -119,12 +120,14 @@ public final class PullResponder {
         private final TransferScope scope;
         private final PullResponse state;
         private final boolean sendsWholePartitions;
+        private final boolean letsPeerCatchUp;
         private long validChangeCount = -1;
 
         Offer(Endpoint sender, PullRequest request, long enforcedEpoch) {
             this.request = request;
             links = findLinks(sender, request);
             sendsWholePartitions = requiresWholePartitions();
+            letsPeerCatchUp = request.scope().purpose() == Purpose.REPAIR && recordServedPull();
             scope = request.scope()
                     .withMinHlcTimes(IntStream.range(0, links.size())
                             .mapToLong(this::chooseMinHlcTime)
@@ -167,6 +170,27 @@ public final class PullResponder {
             return coversKeyspace(scope) ? link.issueImportToken(request.importTokens()[index]) : link.getImportToken();
         }
 
+        /**
+         * Returns whether the pull is worth waiting for; see {@link BacklogPolicy#isAwaitingPeerPulls}. A repeated one
+         * may never succeed, and none completes the peer while another replica is unreachable.
+         */
+        private boolean recordServedPull() {
+            boolean isAwaited = false;
+            for (ReplicaLink link : links) {
+                ReplicaLinks all = link.replica.getLinks();
+                isAwaited |=
+                        link.recordServedPull() && !link.hasPeerCaughtUp() && all.countReachablePeers() == all.size();
+            }
+            return isAwaited;
+        }
+
+        private boolean recordPage() {
+            if (letsPeerCatchUp) {
+                links.getFirst().peer.recordCatchUpProgress(context.getNowNanos());
+            }
+            return isValid();
+        }
+
         private boolean isValid() {
             if (validChangeCount != table.getChangeCount()) {
                 for (int index = 0; index < links.size(); index++) {
@@ -197,7 +221,7 @@ public final class PullResponder {
 
         private CompletableFuture<PullResponse> openSession() {
             return transferSource
-                    .open(scope, request.minShippedBytes(), sendsWholePartitions, this::isValid)
+                    .open(scope, request.minShippedBytes(), sendsWholePartitions, this::recordPage)
                     .thenApply(session -> respond(session, null));
         }
 

@@ -19,7 +19,6 @@ import dev.tutti.replication.transfer.Purpose;
 import dev.tutti.replication.transfer.TransferException;
 import dev.tutti.replication.transfer.TransferReceiver.Tally;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
@@ -64,16 +63,21 @@ public final class PullScheduler {
      * for its backlog.
      */
     private enum LaneKind {
-        BACKLOG(16, 2),
-        RECENT(256, 2),
-        SNAPSHOT(1, 4),
+        BACKLOG(16, 2, 8),
+        RECENT(256, 2, 8),
+        SNAPSHOT(1, 4, 4),
         /** Snapshots that are staged before their replicas discard; see {@link Discarder#canStageSnapshot}. */
-        STAGED_SNAPSHOT(1, 4);
+        STAGED_SNAPSHOT(1, 4, 4);
 
         private final int initialRangeCount;
+
+        /** Per source, so that a slow one cannot hold all slots of the lane. */
+        private final int maxSourcePullCount;
+
         private final int maxPullCount;
 
-        LaneKind(int initialRangeCount, int maxPullCount) {
+        LaneKind(int initialRangeCount, int maxSourcePullCount, int maxPullCount) {
+            this.maxSourcePullCount = maxSourcePullCount;
             this.initialRangeCount = initialRangeCount;
             this.maxPullCount = maxPullCount;
         }
@@ -87,7 +91,10 @@ public final class PullScheduler {
         /** The ranges that were offered. */
         private final TreeMap<Integer, BitSet> candidatesByKeyspaceId = new TreeMap<>();
 
-        private int runningPullCount;
+        /** The candidates that wait until one of runningPulls ends. */
+        private final TreeMap<Integer, BitSet> deferredByKeyspaceId = new TreeMap<>();
+
+        private final List<Pull> runningPulls = new ArrayList<>();
         private int batchRangeCount;
 
         /** Since the last pull that failed or found nothing to receive. */
@@ -96,6 +103,22 @@ public final class PullScheduler {
         private int nextKeyspaceId;
 
         private int nextRange;
+
+        boolean hasSlotFor(PeerShard peer, LaneKind kind) {
+            int pullCount = 0;
+            for (Pull pull : runningPulls) {
+                pullCount += pull.getSource().equals(peer) ? 1 : 0;
+            }
+            return pullCount < kind.maxSourcePullCount;
+        }
+
+        void removePull(Pull pull) {
+            runningPulls.remove(pull);
+            deferredByKeyspaceId.forEach((keyspaceId, ranges) -> candidatesByKeyspaceId
+                    .computeIfAbsent(keyspaceId, _ -> new BitSet())
+                    .or(ranges));
+            deferredByKeyspaceId.clear();
+        }
     }
 
     private final ConvergenceContext context;
@@ -109,8 +132,9 @@ public final class PullScheduler {
     private final TransferProgress catchUpProgress = new TransferProgress();
     private final Runnable progressListener;
     private final Map<LaneKind, Lane> lanes = new EnumMap<>(LaneKind.class);
-    private final List<Pull> runningPulls = new ArrayList<>();
+    private final BacklogPolicy backlogPolicy;
     private long pulledRangeCount;
+    private long slowPullCheckNanos;
 
     public PullScheduler(
             ConvergenceContext context,
@@ -126,6 +150,8 @@ public final class PullScheduler {
         this.purgeRules = purgeRules;
         this.discarder = discarder;
         table = pullFactory.table();
+        backlogPolicy = new BacklogPolicy(context.settings());
+        slowPullCheckNanos = context.getNowNanos();
         this.progressListener = progressListener;
         for (LaneKind kind : LaneKind.values()) {
             var lane = new Lane();
@@ -140,7 +166,8 @@ public final class PullScheduler {
 
     /** Returns one entry per range of each running pull that has received a page with rows. */
     public List<RangePull> listRunningPulls() {
-        return runningPulls.stream()
+        return lanes.values().stream()
+                .flatMap(lane -> lane.runningPulls.stream())
                 .filter(pull -> pull.getTally().sourceRowCount() > 0)
                 .flatMap(pull -> pull.listRangePulls().stream())
                 .toList();
@@ -152,7 +179,21 @@ public final class PullScheduler {
     }
 
     public boolean isPullingBacklog() {
-        return Objects.requireNonNull(lanes.get(LaneKind.BACKLOG)).runningPullCount > 0;
+        return !Objects.requireNonNull(lanes.get(LaneKind.BACKLOG)).runningPulls.isEmpty();
+    }
+
+    /** Cancels the pulls of backlogs whose ranges a faster source can supply, at most once per tick. */
+    private void cancelSlowPullsIfDue() {
+        long nowNanos = context.getNowNanos();
+        if (nowNanos - slowPullCheckNanos < context.settings().getTickNanos()) {
+            return;
+        }
+        slowPullCheckNanos = nowNanos;
+        for (Pull pull : Objects.requireNonNull(lanes.get(LaneKind.BACKLOG)).runningPulls) {
+            if (backlogPolicy.shouldCancel(pull, link -> isPullable(link, nowNanos), nowNanos)) {
+                pull.cancel();
+            }
+        }
     }
 
     /** Returns the progress of pulling what was missed during an absence. */
@@ -182,9 +223,10 @@ public final class PullScheduler {
      * @param includesReady whether to also pull into ranges that are ready and not moving
      */
     public boolean startNextPull(boolean includesReady) {
+        cancelSlowPullsIfDue();
         for (var entry : lanes.entrySet()) {
             Lane lane = entry.getValue();
-            if (lane.runningPullCount < entry.getKey().maxPullCount && !lane.candidatesByKeyspaceId.isEmpty()) {
+            if (lane.runningPulls.size() < entry.getKey().maxPullCount && !lane.candidatesByKeyspaceId.isEmpty()) {
                 List<ReplicaLink> batch = collectBatch(entry.getKey(), lane, includesReady);
                 if (!batch.isEmpty()) {
                     startPull(entry.getKey(), lane, batch);
@@ -217,7 +259,13 @@ public final class PullScheduler {
                 candidates.clear(range);
                 continue;
             }
-            ReplicaLink link = chooseLink(replica, kind, batch.isEmpty() ? null : batch.getFirst().peer, nowNanos);
+            ReplicaLink link =
+                    chooseLink(replica, kind, lane, batch.isEmpty() ? null : batch.getFirst().peer, nowNanos);
+            if (link == null && batch.isEmpty() && lane.runningPulls.size() >= kind.maxSourcePullCount) {
+                lane.deferredByKeyspaceId
+                        .computeIfAbsent(entry.getKey(), _ -> new BitSet())
+                        .set(range);
+            }
             if (link != null || batch.isEmpty()) {
                 candidates.clear(range);
             }
@@ -235,13 +283,14 @@ public final class PullScheduler {
 
     /** Prefers the peer that is serving the fewest pulls, then the link that is furthest behind. */
     private @Nullable ReplicaLink chooseLink(
-            RangeReplica replica, LaneKind kind, @Nullable PeerShard requiredPeer, long nowNanos) {
+            RangeReplica replica, LaneKind kind, Lane lane, @Nullable PeerShard requiredPeer, long nowNanos) {
         ReplicaLink chosen = null;
         for (ReplicaLink link : replica.getLinks()) {
             if (link.needsPull()
-                    && (requiredPeer == null || link.peer.equals(requiredPeer))
+                    && (requiredPeer == null ? lane.hasSlotFor(link.peer, kind) : link.peer.equals(requiredPeer))
                     && getLaneKind(link, nowNanos) == kind
-                    && (kind != LaneKind.BACKLOG || !isPostponed(link, nowNanos))
+                    && (kind != LaneKind.BACKLOG
+                            || !backlogPolicy.isPostponed(link, other -> isPullable(other, nowNanos), nowNanos))
                     && (chosen == null || isPreferred(link, chosen))) {
                 chosen = link;
             }
@@ -249,26 +298,8 @@ public final class PullScheduler {
         return chosen;
     }
 
-    /**
-     * Returns whether a pull over another link would raise completeHlcTime sooner. A pull may compare every row above that
-     * time, so each one that leaves it unchanged can cost a further pass over the backlog.
-     */
-    private boolean isPostponed(ReplicaLink link, long nowNanos) {
-        List<ReplicaLink> candidates = link.replica.getLinks().stream()
-                .filter(other -> other.needsPull() && getLaneKind(other, nowNanos) != null)
-                .toList();
-        long thresholdMicros = context.settings().getLagThresholdMicros();
-        long maxCompleteHlcTime = Arrays.stream(Pull.collect(candidates, ReplicaLink::getReportedCompleteHlcTime))
-                .max()
-                .orElseThrow();
-        if (maxCompleteHlcTime - link.replica.getCompleteHlcTime() > thresholdMicros) {
-            // The replica takes its source's completeHlcTime, which spares it the backlogs of the other peers.
-            return maxCompleteHlcTime - link.getReportedCompleteHlcTime() > thresholdMicros;
-        }
-        // Otherwise completeHlcTime follows the link that is furthest behind.
-        return candidates.stream()
-                .anyMatch(other ->
-                        link.getVerifiedProgressHlcTime() - other.getVerifiedProgressHlcTime() > thresholdMicros);
+    private boolean isPullable(ReplicaLink link, long nowNanos) {
+        return link.needsPull() && getLaneKind(link, nowNanos) != null;
     }
 
     private static boolean isPreferred(ReplicaLink link, ReplicaLink other) {
@@ -293,7 +324,7 @@ public final class PullScheduler {
             return LaneKind.RECENT;
         }
         return replica.lagsBehindAllPeers(closedTimestampPublisher.getLagHlcTime())
-                        && isAwaitingPeerPulls(replica, nowNanos)
+                        && backlogPolicy.isAwaitingPeerPulls(replica, nowNanos)
                 ? null
                 : LaneKind.BACKLOG;
     }
@@ -304,38 +335,22 @@ public final class PullScheduler {
                 && !(replica.getPhase() == Phase.BOOTSTRAPPING && SourceFlags.has(sourceFlags, SourceFlags.UNMERGED));
     }
 
-    /**
-     * A replica that was away lets its peers pull first, while it has few recent rows. They are then complete past the
-     * outage, so pulling from one of them completes this replica too, and no other pair scans the backlog. It waits for
-     * as long as they make progress.
-     */
-    private boolean isAwaitingPeerPulls(RangeReplica replica, long nowNanos) {
-        for (ReplicaLink link : replica.getLinks()) {
-            long waitedNanos = nowNanos - link.peer.getCatchUpProgressNanos();
-            if (!link.hasPeerCaughtUp()
-                    && !replica.getReplicaSet().isLearner(link.peer.nodeId)
-                    && waitedNanos < context.settings().getPeerPullTimeoutNanos()) {
-                return true;
-            }
-        }
-        return false;
-    }
-
     private void startPull(LaneKind kind, Lane lane, List<ReplicaLink> links) {
         PeerShard peer = links.getFirst().peer;
         var pull = pullFactory.createRangePull(
                 links, choosePurpose(kind, links), closedTimestampPublisher.getDurableClosedTimestamp());
         long generation = table.getRestarts().getGeneration();
         var localTotals = new Long[links.size()];
-        runningPulls.add(pull);
-        lane.runningPullCount++;
+        lane.runningPulls.add(pull);
         peer.recordPullStart();
         links.forEach(link -> link.replica.setBusy(true));
         var completion = pull.run(response -> checkSource(kind, links, response, localTotals))
                 .handle((response, failure) -> {
                     Tally tally = pull.getTally();
-                    runningPulls.remove(pull);
-                    lane.runningPullCount--;
+                    lane.removePull(pull);
+                    if (kind == LaneKind.BACKLOG) {
+                        backlogPolicy.recordSourceSpeed(pull, context.getNowNanos());
+                    }
                     peer.recordPullEnd();
                     for (ReplicaLink link : links) {
                         link.replica.setBusy(false);

@@ -47,6 +47,8 @@ public final class PeerShard {
 
     private int runningPullCount;
     private long nextPullNanos;
+    private boolean isSlowSource;
+    private long sourceSpeedNanos;
 
     PeerShard(Endpoint endpoint, int nodeId, long diskId, RestartTracker restarts, long nowNanos) {
         this.restarts = restarts;
@@ -217,12 +219,12 @@ public final class PeerShard {
         return reachabilityChangeNanos;
     }
 
-    /** Returns when a link last {@link ReplicaLink#hasPeerCaughtUp caught up}, or the reachability last changed. */
+    /** Returns when a link last {@link ReplicaLink#hasPeerCaughtUp caught up} or pulled a page for that, or the reachability last changed. */
     public long getCatchUpProgressNanos() {
         return catchUpProgressNanos;
     }
 
-    void recordCatchUpProgress(long nowNanos) {
+    public void recordCatchUpProgress(long nowNanos) {
         catchUpProgressNanos = nowNanos;
     }
 
@@ -303,6 +305,21 @@ public final class PeerShard {
 
     public void recordPullEnd() {
         runningPullCount--;
+    }
+
+    /** Records whether the peer is slow to answer the requests of a pull of a backlog. */
+    public void recordSourceSpeed(boolean isSlow, long nowNanos) {
+        isSlowSource = isSlow;
+        sourceSpeedNanos = nowNanos;
+    }
+
+    /** Returns the last value of {@link #recordSourceSpeed}, however old it is. */
+    public boolean isSlowSource() {
+        return isSlowSource;
+    }
+
+    public boolean wasSlowSourceSince(long startNanos) {
+        return isSlowSource && sourceSpeedNanos - startNanos >= 0;
     }
 
     public boolean canPullAt(long nowNanos) {

@@ -57,6 +57,11 @@ public final class ReplicaLink {
     /** The peer's {@link PeerShard#getOutageCount} when it last reported a recent completeHlcTime. */
     private int caughtUpOutageCount = -1;
 
+    private long caughtUpNanos;
+
+    /** The peer's {@link PeerShard#getOutageCount} when it last opened a pull of the range. */
+    private int servedOutageCount = -1;
+
     private int reportedFlags;
     private long reportedCompleteHlcTime = Convergence.NO_WATERMARK;
     private long reportedWatermark = Convergence.NO_WATERMARK;
@@ -340,9 +345,22 @@ public final class ReplicaLink {
         return caughtUpOutageCount == peer.getOutageCount();
     }
 
+    /** Records that the peer opens a pull of the range, and returns whether that is its first since it was unreachable. */
+    public boolean recordServedPull() {
+        boolean isFirst = servedOutageCount != peer.getOutageCount();
+        servedOutageCount = peer.getOutageCount();
+        return isFirst;
+    }
+
+    /** Returns since when {@link #hasPeerCaughtUp} holds. */
+    public long getCaughtUpNanos() {
+        return caughtUpNanos;
+    }
+
     public void recordPeerCaughtUp(long nowNanos) {
         if (!hasPeerCaughtUp()) {
             caughtUpOutageCount = peer.getOutageCount();
+            caughtUpNanos = nowNanos;
             peer.recordCatchUpProgress(nowNanos);
         }
     }

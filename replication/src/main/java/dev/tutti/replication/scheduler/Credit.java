@@ -1,0 +1,38 @@
+package dev.tutti.replication.scheduler;
+
+import java.util.concurrent.TimeUnit;
+
+/** The time that slices may use, which accrues at a {@link BackgroundShare}. Not thread-safe. */
+final class Credit {
+    /** Bounds the pause after an unusually long slice, since repair rounds wait for it too. */
+    private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private static final long MAX_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+    private final BackgroundShare share;
+    private long creditNanos;
+    private long updateNanos;
+
+    Credit(BackgroundShare share, long nowNanos) {
+        this.share = share;
+        updateNanos = nowNanos;
+    }
+
+    /** Pays for a slice that has ended. */
+    void charge(long nowNanos, long usedNanos) {
+        accrueCredit(nowNanos);
+        creditNanos = Math.max((long) (-MAX_PAUSE_NANOS * share.getMinShare()), creditNanos - usedNanos);
+    }
+
+    /** Returns how long the next slice must wait; zero if it may start now. */
+    long computeDelayNanos(long nowNanos) {
+        accrueCredit(nowNanos);
+        creditNanos = Math.min(creditNanos, MAX_CREDIT_NANOS);
+        return creditNanos >= 0 ? 0 : (long) (-creditNanos / share.getShare()) + MAX_CREDIT_NANOS / 10;
+    }
+
+    private void accrueCredit(long nowNanos) {
+        creditNanos += (long) ((nowNanos - updateNanos) * share.getShare());
+        updateNanos = nowNanos;
+    }
+}

@@ -1,0 +1,140 @@
+package dev.tutti.simulator.scenario.antientropy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.replication.convergence.ConvergenceStatus;
+import dev.tutti.replication.convergence.pull.RangePull;
+import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.simulator.model.Atom;
+import dev.tutti.simulator.scenario.Scenario;
+import dev.tutti.testkit.simulation.SimulatedNetwork;
+import dev.tutti.testkit.simulation.SimulatedNetwork.Message;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** What the return of a replica costs, and how little one slow survivor delays it. */
+class CatchUpCostTest {
+    private static final int ROWS_PER_WRITE = 50;
+    private static final Duration SLOW_PAGE_DELAY = Duration.ofMillis(300);
+
+    private record PullId(String receiver, String source, long startNanos) {}
+
+    private final Scenario scenario = new Scenario(1, 3, 3);
+    private final SimulatedNetwork network = scenario.simulation.getNetwork();
+    private final SimulatedNode survivor = scenario.getNode(0);
+    private final SimulatedNode otherSurvivor = scenario.getNode(1);
+    private final SimulatedNode returning = scenario.getNode(2);
+    private final Map<PullId, Long> comparedRowCounts = new HashMap<>();
+    private int nextKeyIndex;
+
+    @AfterEach
+    void requireConvergence() {
+        network.setDropFilter(_ -> false);
+        scenario.converge();
+        scenario.inspectReplicas().requireIdenticalReplicas();
+    }
+
+    @Test
+    void transfersOnlyTheBacklogDespiteLaterWrites() {
+        long backlogRowCount = createBacklog(200);
+        long importedRowCount = countRowsImportedBySurvivors();
+        network.setDropFilter(message -> message.getRpcMethod().equals("pull.open"));
+        returning.start();
+        scenario.simulation.runFor(Duration.ofSeconds(2));
+        int laterRowCount = 600;
+        for (int count = 0; count < laterRowCount; count++) {
+            scenario.writeToAll(scenario.createKey(nextKeyIndex++), scenario.createValue(0, 1));
+        }
+
+        // The survivors' pulls outlast the time for which returning waits without a sign of progress.
+        long holdEndNanos =
+                scenario.simulation.getNowNanos() + Duration.ofSeconds(1).toNanos();
+        network.setDropFilter(message -> isPageRequestTo(message, returning)
+                ? delayMessage(message, SLOW_PAGE_DELAY)
+                : message.getRpcMethod().equals("pull.open")
+                        && message.sender().address().equals(returning.getAddress())
+                        && scenario.simulation.getNowNanos() < holdEndNanos);
+        scenario.simulation.runUntil(() -> {
+            samplePulls();
+            return getStatus(returning).unreadyRanges().isEmpty();
+        });
+        scenario.converge();
+
+        assertThat(getStatus(returning).counters().receivedRowCount()).isEqualTo(backlogRowCount);
+        assertThat(countComparedRows(id -> id.receiver().equals(returning.getAddress())))
+                .isBetween(backlogRowCount, backlogRowCount + 2L * laterRowCount);
+        assertThat(countRowsImportedBySurvivors()).isEqualTo(importedRowCount);
+        for (SimulatedNode node : List.of(survivor, otherSurvivor)) {
+            assertThat(countComparedRows(id -> id.receiver().equals(node.getAddress())))
+                    .isLessThanOrEqualTo(laterRowCount);
+        }
+    }
+
+    /** The slow survivor would need over 20 s for one range. */
+    @Test
+    void leavesTheBacklogToTheFasterSurvivor() {
+        createBacklog(100);
+        network.setDropFilter(message -> isPageRequestTo(message, survivor) && delayMessage(message, SLOW_PAGE_DELAY));
+        returning.start();
+
+        scenario.simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(getStatus(returning).unreadyRanges()).isEmpty();
+    }
+
+    /** Returns the number of rows that returning has missed. */
+    private long createBacklog(int writeCount) {
+        returning.getMachine().killProcess();
+        for (int count = 0; count < writeCount; count++) {
+            Atom[] atoms = IntStream.range(0, ROWS_PER_WRITE)
+                    .mapToObj(row -> scenario.createValue(row, 1))
+                    .toArray(Atom[]::new);
+            var _ = scenario.write(survivor, ConsistencyLevel.QUORUM, scenario.createKey(nextKeyIndex++), atoms);
+        }
+        scenario.simulation.runFor(Duration.ofSeconds(15));
+        return (long) writeCount * ROWS_PER_WRITE;
+    }
+
+    private static boolean isPageRequestTo(Message message, SimulatedNode source) {
+        return message.getRpcMethod().equals("transfer.page")
+                && message.target().address().equals(source.getAddress());
+    }
+
+    private boolean delayMessage(Message message, Duration delay) {
+        scenario.simulation.schedule(delay.toNanos(), () -> network.deliver(message));
+        return true;
+    }
+
+    private long countRowsImportedBySurvivors() {
+        return getStatus(survivor).counters().receivedRowCount()
+                + getStatus(otherSurvivor).counters().receivedRowCount();
+    }
+
+    private void samplePulls() {
+        for (SimulatedNode node : scenario.cluster.getNodes()) {
+            for (RangePull pull : node.getDataNode().getShard(0).convergence().listRunningPulls()) {
+                comparedRowCounts.put(
+                        new PullId(node.getAddress(), pull.source().address(), pull.startNanos()),
+                        pull.sourceRowCount());
+            }
+        }
+    }
+
+    private long countComparedRows(Predicate<PullId> isCounted) {
+        return comparedRowCounts.entrySet().stream()
+                .filter(entry -> isCounted.test(entry.getKey()))
+                .mapToLong(Map.Entry::getValue)
+                .sum();
+    }
+
+    private static ConvergenceStatus getStatus(SimulatedNode node) {
+        return node.getDataNode().getShard(0).convergence().getStatus();
+    }
+}
