@@ -440,6 +440,7 @@
 - [`status --require-converged` passed while copies lacked writes](bugs/replication/false-convergence-after-stop.md)
 - [Four ways in which a forwarded statement waited or timed out without a fault](bugs/replication/forwarded-statements-starve.md)
 - [A node that returned from a partition repaired every read](bugs/replication/healed-node-repairs-every-read.md)
+- [One imported row makes a peer compare a whole backlog again](bugs/replication/import-repeats-backlog-scan.md)
 - [A returned joiner and three provisional rebuilds wait for each other](bugs/replication/joiner-waits-for-provisional-rebuilds.md)
 - [Large rows delay repair (open)](bugs/replication/large-rows-delay-repair.md)
 - [One large value made a scan of a small table take minutes](bugs/replication/large-value-slows-scan.md)
