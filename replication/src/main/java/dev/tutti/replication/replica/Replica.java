@@ -15,7 +15,6 @@ import dev.tutti.replication.ShardContext;
 import dev.tutti.replication.convergence.Convergence;
 import dev.tutti.replication.convergence.PartitionSummarizer;
 import dev.tutti.replication.convergence.PartitionSummary;
-import dev.tutti.replication.convergence.ReadReadiness;
 import dev.tutti.replication.convergence.recovery.ReplicaEligibility;
 import dev.tutti.storage.Ingest;
 import dev.tutti.storage.ReadCallback;
@@ -193,18 +192,20 @@ public final class Replica {
     }
 
     /**
-     * Answers {@link ReplicaStatus#CONFIRMED} with the partition's summary. Unless the range is ready that proves nothing, and
-     * the coordinator sends a read, which may wait, or be refused or provisional.
+     * Answers {@link ReplicaStatus#CONFIRMED} with the partition's summary. If a read with flags would wait or be refused,
+     * that summary proves nothing, and the coordinator sends the read.
      */
-    public void summarizePartition(Fence fence, PartitionKey key, ReplicaResponder responder) {
-        shard.scheduler().recordLiveRequest();
+    public void summarizePartition(Fence fence, PartitionKey key, int flags, ReplicaResponder responder) {
+        if ((flags & ReplicaRead.BACKGROUND) == 0) {
+            shard.scheduler().recordLiveRequest();
+        }
         int range = getRange(key);
         TableMetadata table = checkFence(fence, key, range, responder);
         if (table == null) {
             return;
         }
         int keyspaceId = table.keyspaceId();
-        if (barrier.isSuspended(range) || eligibility.getReadReadiness(keyspaceId, range) != ReadReadiness.READY) {
+        if (barrier.isSuspended(range) || judgeRead(keyspaceId, range, flags) != ReplicaStatus.OK) {
             responder.recordSummary(PartitionSummary.UNKNOWN);
             responder.respond(ReplicaStatus.CONFIRMED, Convergence.NO_WATERMARK);
             return;
@@ -212,6 +213,30 @@ public final class Replica {
         long watermark = convergence.getRangeWatermark(keyspaceId, range);
         responder.recordSummary(convergence.getSummarizer().summarizePartition(keyspaceId, range, key));
         responder.respond(ReplicaStatus.CONFIRMED, watermark);
+    }
+
+    /** Returns OK if the answer to a read with flags may count, and else its refusal. */
+    private ReplicaStatus judgeRead(int keyspaceId, int range, int flags) {
+        return switch (eligibility.getReadReadiness(keyspaceId, range)) {
+            case READY -> ReplicaStatus.OK;
+            case PROVISIONAL ->
+                (flags & ReplicaRead.ACCEPTS_PROVISIONAL) != 0 ? ReplicaStatus.OK : ReplicaStatus.PROVISIONAL_ONLY;
+            case NOT_READY -> judgeUnconfirmedRead(keyspaceId, range, flags);
+        };
+    }
+
+    /** Only a request that is the coordinator's last resort says whether its consistency level is ONE. */
+    private ReplicaStatus judgeUnconfirmedRead(int keyspaceId, int range, int flags) {
+        if ((flags & ReplicaRead.NEEDS_ALL_REPLICAS) != 0 && eligibility.canReadWithAllPeers(keyspaceId, range)) {
+            return ReplicaStatus.OK;
+        }
+        if (!eligibility.canReadAlone(keyspaceId, range)) {
+            return ReplicaStatus.NOT_READY;
+        }
+        if ((flags & ReplicaRead.ACCEPTS_PROVISIONAL) == 0) {
+            return ReplicaStatus.PROVISIONAL_ONLY;
+        }
+        return (flags & ReplicaRead.ACCEPTS_UNCONFIRMED) != 0 ? ReplicaStatus.OK : ReplicaStatus.NOT_READY;
     }
 
     private int getRange(PartitionKey key) {
@@ -389,14 +414,7 @@ public final class Replica {
             if (rangeScan != null && rangeScan.hasSeveralRanges()) {
                 return checkMayList(rangeScan.ranges());
             }
-            ReplicaStatus status = switch (eligibility.getReadReadiness(table.keyspaceId(), range)) {
-                case READY -> ReplicaStatus.OK;
-                case PROVISIONAL ->
-                    request.hasFlag(ReplicaRead.ACCEPTS_PROVISIONAL)
-                            ? ReplicaStatus.OK
-                            : ReplicaStatus.PROVISIONAL_ONLY;
-                case NOT_READY -> judgeUnconfirmedRead(table.keyspaceId());
-            };
+            ReplicaStatus status = judgeRead(keyspaceId, range, request.flags());
             if (status == ReplicaStatus.NOT_READY && !hasWaitedForBootstrap) {
                 hasWaitedForBootstrap = true;
                 isAsynchronous = false;
@@ -409,20 +427,6 @@ public final class Replica {
             }
             watermark = convergence.getRangeWatermark(table.keyspaceId(), range);
             return true;
-        }
-
-        /** Only a request that is the coordinator's last resort says whether its consistency level is ONE. */
-        private ReplicaStatus judgeUnconfirmedRead(int keyspaceId) {
-            if (request.hasFlag(ReplicaRead.NEEDS_ALL_REPLICAS) && eligibility.canReadWithAllPeers(keyspaceId, range)) {
-                return ReplicaStatus.OK;
-            }
-            if (!eligibility.canReadAlone(keyspaceId, range)) {
-                return ReplicaStatus.NOT_READY;
-            }
-            if (!request.hasFlag(ReplicaRead.ACCEPTS_PROVISIONAL)) {
-                return ReplicaStatus.PROVISIONAL_ONLY;
-            }
-            return request.hasFlag(ReplicaRead.ACCEPTS_UNCONFIRMED) ? ReplicaStatus.OK : ReplicaStatus.NOT_READY;
         }
 
         /**

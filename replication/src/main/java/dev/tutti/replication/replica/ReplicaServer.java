@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * request   requestId (8 bytes), slot (1 byte), {@link Fence}, {@link ReplicaRead} or {@link Mutation},
- *           or a {@link PartitionKey} if the slot has {@link #SUMMARY_FLAG},
+ *           or a read's flags (varint) and {@link PartitionKey} if the slot has {@link #SUMMARY_FLAG},
  *           for a write that needs a clock check the latest wall time at which it may be stored (8 bytes),
  *           or for the replay of a logged batch {@link #REPLAY_FLAG} (1 byte),
  *           or for a handover {@link #HANDOVER_FLAG} (1 byte) and its complete HLC time (8 bytes)
@@ -172,7 +172,7 @@ public final class ReplicaServer {
         Fence fence = readFence(payload);
         int byteCount = payload.remaining();
         if ((responder.slot & SUMMARY_FLAG) != 0) {
-            handleSummaryRequest(fence, byteCount, PartitionKey.readFrom(payload), responder);
+            handleSummaryRequest(fence, payload, responder);
             return;
         }
         ReplicaRead request = ReplicaRead.readFrom(payload);
@@ -187,11 +187,14 @@ public final class ReplicaServer {
         }
     }
 
-    private void handleSummaryRequest(Fence fence, int byteCount, PartitionKey key, RemoteResponder responder) {
+    private void handleSummaryRequest(Fence fence, ByteReader payload, RemoteResponder responder) {
+        int byteCount = payload.remaining();
+        int flags = payload.readVarInt();
+        PartitionKey key = PartitionKey.readFrom(payload);
         if (mustAwaitEpoch(fence, key, responder.coordinator)) {
-            runAfterFetch(fence, byteCount, responder, () -> replica.summarizePartition(fence, key, responder));
+            runAfterFetch(fence, byteCount, responder, () -> replica.summarizePartition(fence, key, flags, responder));
         } else {
-            replica.summarizePartition(fence, key, responder);
+            replica.summarizePartition(fence, key, flags, responder);
         }
     }
 

@@ -55,7 +55,7 @@ final class ConfirmingFetchAttempt extends FetchAttempt {
 
     /** Asks for the summary alone if the source's shows that the proof will almost certainly succeed. */
     @Override
-    boolean tryReplaceRead(int slot, long nowNanos) {
+    boolean tryReplaceRead(int slot, int flags, long nowNanos) {
         summaries[slot] = null;
         sourceMask &= ~(1 << slot);
         PartitionSummary source = mustReadRows(slot) ? null : getSourceSummary();
@@ -66,7 +66,7 @@ final class ConfirmingFetchAttempt extends FetchAttempt {
                 || !context.shard.metadata().get().isEnabled(ClusterFeature.SUMMARY_REQUESTS)) {
             return false;
         }
-        command.key().writeTo(beginMessage(slot | ReplicaServer.SUMMARY_FLAG));
+        command.key().writeTo(beginMessage(slot | ReplicaServer.SUMMARY_FLAG).writeVarInt(flags));
         sendRead(slot, nowNanos);
         return true;
     }

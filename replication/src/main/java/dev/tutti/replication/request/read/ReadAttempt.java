@@ -57,8 +57,8 @@ abstract class ReadAttempt extends Attempt {
     /** Called once, after the attempt has ended because too many replicas refused. */
     abstract void abandon();
 
-    /** Returns whether the attempt has taken care of the awaited slot, so that no read is sent to it. */
-    boolean tryReplaceRead(int slot, long nowNanos) {
+    /** Returns whether the attempt has taken care of the awaited slot, so that no read with flags is sent to it. */
+    boolean tryReplaceRead(int slot, int flags, long nowNanos) {
         return false;
     }
 
@@ -258,19 +258,17 @@ abstract class ReadAttempt extends Attempt {
 
     private void ask(int slot, long nowNanos) {
         recordRequest(1 << slot);
-        if (tryReplaceRead(slot, nowNanos)) {
-            return;
-        }
         int lastResortFlags = ReplicaRead.ACCEPTS_PROVISIONAL
                 | (read.consistency == ConsistencyLevel.ONE ? ReplicaRead.ACCEPTS_UNCONFIRMED : 0);
         // Asking twice would add a round trip to every read for as long as another replica is down.
         boolean isLastResort = (provisionalMask & (1 << slot)) != 0 || !policy.isQuorum(aliveMask & ~(1 << slot));
-
-        ReplicaRead replicaRead = createRead(
-                slot,
-                (isLastResort ? lastResortFlags : 0)
-                        | (read.needsAllReplicas() ? ReplicaRead.NEEDS_ALL_REPLICAS : 0)
-                        | (read.isBackground ? ReplicaRead.BACKGROUND : 0));
+        int flags = (isLastResort ? lastResortFlags : 0)
+                | (read.needsAllReplicas() ? ReplicaRead.NEEDS_ALL_REPLICAS : 0)
+                | (read.isBackground ? ReplicaRead.BACKGROUND : 0);
+        if (tryReplaceRead(slot, flags, nowNanos)) {
+            return;
+        }
+        ReplicaRead replicaRead = createRead(slot, flags);
         if (slot == route.localSlot) {
             context.replica.read(route.fence, replicaRead, new LocalResponder(context.attempts, getId()));
             return;

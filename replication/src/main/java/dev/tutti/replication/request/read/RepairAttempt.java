@@ -93,7 +93,7 @@ final class RepairAttempt extends ReadAttempt {
 
     /** A replica that has just lacked an old atom would lack it again. */
     @Override
-    boolean tryReplaceRead(int slot, long nowNanos) {
+    boolean tryReplaceRead(int slot, int flags, long nowNanos) {
         boolean needsPull = (fetchedMask & (1 << slot)) != 0
                 && !mayBeInFlight(computeTimes(missingRows[slot]).minHlcTime());
         if (needsPull) {
