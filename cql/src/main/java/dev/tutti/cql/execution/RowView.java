@@ -36,9 +36,6 @@ public final class RowView {
     private static final int IN_CLUSTERING = 1;
     private static final int IN_PARTITION_KEY = 2;
 
-    /** Values up to this length are copied as two words, which is cheaper than an array copy. */
-    private static final int SHORT_VALUE_LENGTH = 2 * Long.BYTES;
-
     private static final int SKIPPED_BYTES_PER_COST = 64;
 
     private final RowCursor row = new RowCursor();
@@ -57,7 +54,7 @@ public final class RowView {
     /** By clustering position: where the column's encoding ends within the row key. */
     private int[] clusteringEnds = {};
 
-    private List<Column> clustering = List.of();
+    private Column[] clustering = {};
     private byte[] partitionKey = Bytes.EMPTY;
     private byte[] rows = Bytes.EMPTY;
     private int lastKeyColumnId;
@@ -73,6 +70,12 @@ public final class RowView {
     private boolean hasLiveStaticRow;
     private boolean isAtRegularRow;
 
+    /** Whether the current row's key has not been decoded yet. Many statements select none of its columns. */
+    private boolean hasEncodedClustering;
+
+    /** If so, {@link #next} decodes each key, which is faster than doing so on demand. */
+    private boolean selectsClustering;
+
     /** Positions the view before the first row of a row list that answers command. */
     public void open(Table table, ReadCommand command, byte[] newRows) {
         int idLimit = table.getColumnIdLimit();
@@ -82,8 +85,12 @@ public final class RowView {
         }
         rowNumber = lastRowNumber + 1;
         lastRowNumber = rowNumber + newRows.length + 1;
-        clustering = table.getClustering();
-        lastKeyColumnId = clustering.isEmpty() ? 0 : clustering.getLast().id();
+        clustering = table.getClusteringArray();
+        lastKeyColumnId = clustering.length == 0 ? 0 : clustering[clustering.length - 1].id();
+        selectsClustering = false;
+        for (Column column : clustering) {
+            selectsClustering |= !command.isUnselected(column.id());
+        }
         partitionKey = command.key().bytes();
         rows = newRows;
         nowSeconds = command.nowSeconds();
@@ -115,6 +122,7 @@ public final class RowView {
         staticBodyOffset = 0;
         hasLiveStaticRow = false;
         isAtRegularRow = false;
+        hasEncodedClustering = false;
         for (row.reset(rows); row.next(); ) {
             if (row.isRegular()) {
                 moveBefore(row.rowOffset());
@@ -140,13 +148,17 @@ public final class RowView {
         while (advance()) {
             rowNumber++;
             if (loadCells(rowNumber)) {
-                loadClustering();
+                hasEncodedClustering = true;
+                if (selectsClustering) {
+                    loadClustering();
+                }
                 isAtRegularRow = true;
                 return true;
             }
         }
         rowNumber++;
         isAtRegularRow = false;
+        hasEncodedClustering = false;
         return false;
     }
 
@@ -181,10 +193,11 @@ public final class RowView {
     }
 
     private void loadClustering() {
+        hasEncodedClustering = false;
         clusteringValues.clear();
         int keyPosition = 1;
-        for (int index = 0; index < clustering.size(); index++) {
-            Column column = clustering.get(index);
+        for (int index = 0; index < clustering.length; index++) {
+            Column column = clustering[index];
             int remainingLength = row.keyLength() - keyPosition;
             keyReader.reset(rows, row.keyOffset() + keyPosition, remainingLength);
             if (column.isDescending()) {
@@ -235,6 +248,9 @@ public final class RowView {
 
     /** Returns the part of the row key that holds the first columnCount clustering columns; empty without a row. */
     public byte[] copyRowKeyPrefix(int columnCount) {
+        if (hasEncodedClustering) {
+            loadClustering();
+        }
         return isAtRegularRow
                 ? Arrays.copyOfRange(rows, row.keyOffset(), row.keyOffset() + clusteringEnds[columnCount - 1])
                 : Bytes.EMPTY;
@@ -303,34 +319,36 @@ public final class RowView {
     /** Appends as [bytes] the value of a column that is one cell. */
     public void writeCell(int columnId, ByteWriter output) {
         int slot = columnId * SLOT_LENGTH;
-        long location = slots[slot + LOCATION];
-        if (slots[slot + LAST_ROW_NUMBER] < rowNumber) {
+        if (!locateValue(columnId)) {
             output.writeInt(Wire.NULL_LENGTH);
             return;
         }
-        byte[] source = getSource(slot);
-        int offset = (int) (location >>> Integer.SIZE);
+        long location = slots[slot + LOCATION];
         int length = (int) location;
-        int start = output.reserve(Integer.BYTES + Math.max(length, SHORT_VALUE_LENGTH));
+        int start = output.reserve(Integer.BYTES + Math.max(length, Bytes.SHORT_COPY_BYTES));
         byte[] target = output.array();
         Bytes.putInt(target, start, length);
-        start += Integer.BYTES;
-        if (length <= SHORT_VALUE_LENGTH && offset + SHORT_VALUE_LENGTH <= source.length) {
-            Bytes.putLong(target, start, Bytes.getLong(source, offset));
-            Bytes.putLong(target, start + Long.BYTES, Bytes.getLong(source, offset + Long.BYTES));
-        } else {
-            System.arraycopy(source, offset, target, start, length);
-        }
-        output.truncate(start + length);
+        Bytes.copyShort(getSource(slot), (int) (location >>> Integer.SIZE), target, start + Integer.BYTES, length);
+        output.truncate(start + Integer.BYTES + length);
     }
 
     /** Returns a reader of the value of a column that is one cell; a null value is empty. */
     public ByteReader openValue(int columnId) {
         int slot = columnId * SLOT_LENGTH;
+        if (!locateValue(columnId)) {
+            return new ByteReader(Bytes.EMPTY);
+        }
         long location = slots[slot + LOCATION];
-        return slots[slot + LAST_ROW_NUMBER] < rowNumber
-                ? new ByteReader(Bytes.EMPTY)
-                : new ByteReader(getSource(slot), (int) (location >>> Integer.SIZE), (int) location);
+        return new ByteReader(getSource(slot), (int) (location >>> Integer.SIZE), (int) location);
+    }
+
+    /** Returns whether the column has a value, which its slot then locates. */
+    private boolean locateValue(int columnId) {
+        int index = columnId * SLOT_LENGTH + LAST_ROW_NUMBER;
+        if (slots[index] < rowNumber && hasEncodedClustering) {
+            loadClustering();
+        }
+        return slots[index] >= rowNumber;
     }
 
     private byte[] getSource(int slot) {

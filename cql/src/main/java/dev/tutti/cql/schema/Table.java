@@ -33,6 +33,7 @@ public final class Table {
     private final Map<String, Column> columnsByName = new HashMap<>();
     private final List<Column> partitionKey;
     private final List<Column> clustering;
+    private final Column[] clusteringArray;
     private final int columnIdLimit;
     private final boolean hasCounters;
 
@@ -61,6 +62,7 @@ public final class Table {
         hasCounters = metadata.hasCounters();
         partitionKey = getColumns(ColumnKind.PARTITION_KEY);
         clustering = getColumns(ColumnKind.CLUSTERING);
+        clusteringArray = clustering.toArray(Column[]::new);
         columnIdLimit = columns.stream().mapToInt(Column::id).max().orElseThrow() + 1;
     }
 
@@ -111,6 +113,11 @@ public final class Table {
 
     public List<Column> getClustering() {
         return clustering;
+    }
+
+    /** The same for a loop over rows. Do not modify the array. */
+    public Column[] getClusteringArray() {
+        return clusteringArray;
     }
 
     /** If so, all columns outside the primary key are counters. */
