@@ -36,7 +36,7 @@ class BatchDrainTest {
     void drainsInAnIdleCluster() {
         createBacklog(Duration.ofSeconds(8));
 
-        batches.simulation.runFor(Duration.ofSeconds(10));
+        batches.simulation.runFor(Duration.ofSeconds(6));
 
         requireFinishedBatches(150);
     }
@@ -45,7 +45,7 @@ class BatchDrainTest {
     void drainsWhileClientsExceedTheLimit() {
         createBacklog(Duration.ofSeconds(3));
 
-        runLoad(Duration.ofSeconds(4), Duration.ofMillis(2), _ -> "UPDATE " + FIRST_TABLE + " SET v = 1 WHERE k = 1");
+        runLoad(Duration.ofMillis(3_500), Duration.ofMillis(1), _ -> "UPDATE " + FIRST_TABLE + " SET v = 1 WHERE k = 1");
 
         assertThat(successCount).as("the clients' successful writes").isGreaterThan(500);
         requireFinishedBatches(70);
