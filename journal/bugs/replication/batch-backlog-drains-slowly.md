@@ -22,9 +22,19 @@ Three nodes, four requests in flight, disks of up to 20 ms, in simulated time:
 | Clients send 1,500 writes/s | Unfinished after 60 s | 15 s |
 | The clients' successful writes meanwhile | 620/s | 320/s |
 
+Each change by itself, on smaller backlogs:
+
+| Load | Build | Time to drain |
+|---|---|---|
+| Idle, 190 batches | Eight entries in memory, and scans with pauses | 28.5 s |
+| | Scans without the pause | 8.5 s |
+| | Also 512 entries | 3.5 s |
+| 3,000 writes/s, 73 to 84 batches | No retries | 5 s |
+| | Retries | 2 s |
+
 Exempting replays from the limit would break a documented bound. A queue for free slots would be fairer than retries, but adds a step to the end of every request. Neither was built.
 
 **Cost.** At a small limit, a backlog takes up to half of it from the clients. A logged batch that is refused midway now waits, where it failed at once with an unknown outcome.
 Random seeds rarely exceed 512 entries, so they exercise the rotation of `OpenEntries` less; `OpenEntriesTest` covers it.
 
-**Test.** `BatchDrainTest`.
+**Test.** `BatchDrainTest`. With this fix applied to ca67ad32, the three seeds pass all their checks, including the final ones of the data.

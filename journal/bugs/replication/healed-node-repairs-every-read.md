@@ -17,4 +17,5 @@ until the range's watermark has passed the write. A repair that is still needed 
 ## What remains
 
 The refusals fell from 10 to 14% of the requests to between 0.1 and 6%, not to zero. Most of the rest come in the seconds after the last range has caught up, without any read repair.
-Their cause was not measured. Candidates are the compaction of the pulled files, and reads that return to an empty cache and to code that is not compiled.
+In a further run at 7,200 operations/s, which had no refusal, the C2 compiler took 24 to 44% of the healed node's only processor for 20 s. That is 12 s beyond the catch-up, and about as much as its shard.
+Background threads took 12% for 12 s. So compilation is the likely cause; nothing was tried against it.

@@ -45,7 +45,10 @@ class BatchDrainTest {
     void drainsWhileClientsExceedTheLimit() {
         createBacklog(Duration.ofSeconds(3));
 
-        runLoad(Duration.ofMillis(3_500), Duration.ofMillis(1), _ -> "UPDATE " + FIRST_TABLE + " SET v = 1 WHERE k = 1");
+        runLoad(
+                Duration.ofMillis(3_500),
+                Duration.ofMillis(1),
+                _ -> "UPDATE " + FIRST_TABLE + " SET v = 1 WHERE k = 1");
 
         assertThat(successCount).as("the clients' successful writes").isGreaterThan(500);
         requireFinishedBatches(70);
