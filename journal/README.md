@@ -216,10 +216,12 @@
 - [A delete with the timestamp of an earlier one was acknowledged without effect](bugs/counters/equal-timestamp-delete-ignored.md)
 - [A handed-over delete removed increments that had followed it](bugs/counters/handed-over-delete-removes-increments.md)
 - [A handover reported success, but its increments were not counted](bugs/counters/handover-loses-increments.md)
+- [Two overlapping deletes split a statement without any fault](bugs/counters/overlapping-deletes-split-statement.md)
 - [The reads of counter updates reserved no memory](bugs/counters/reads-without-reservation.md)
 - [A repeated delete of a counter removed later increments](bugs/counters/repeated-delete-removes-later-increments.md)
 - [A restore into a cluster that had been stopped hid increments and undid deletes](bugs/counters/restore-hides-increments.md)
 - [An admitted slow client could never delete a counter](bugs/counters/slow-client-cannot-delete.md)
+- [Further attempts of a delete removed later increments](bugs/counters/speculative-delete-removes-increments.md)
 - [A read at ONE showed one of a statement's two increments](bugs/counters/statement-partly-visible.md)
 
 ## bugs/cql
@@ -300,6 +302,7 @@
 - [Rebuilds beside an absent node waited for each other](bugs/disk-proofs/provisional-rebuilds-deadlock.md)
 - [A rebuild discarded intact rows for a source that lacked them](bugs/disk-proofs/rebuild-discards-for-incomplete-source.md)
 - [A rebuild discarded the only intact copy of a range](bugs/disk-proofs/rebuild-discards-intact-copy.md)
+- [A rebuild discarded the writes that a restored node had acknowledged](bugs/disk-proofs/rebuild-discards-restored-writes.md)
 - [Restarts beside another fault end QUORUM](bugs/disk-proofs/restarts-beside-faults.md)
 - [A node that returned to its former machine served stale reads](bugs/disk-proofs/return-to-old-address-stale-reads.md)
 - [An old disk answered for a keyspace that was newer than its copy](bugs/disk-proofs/rollback-forgotten-for-later-keyspace.md)
@@ -395,6 +398,8 @@
 - [A seed that had left founded a second cluster](bugs/membership/former-seed-founds-cluster.md)
 - [Wiped seeds founded a second cluster while the surviving member was paused](bugs/membership/founding-beside-paused-member.md)
 - [An acceptor's full disk kept another node's only copies unavailable](bugs/membership/full-acceptor-blocks-only-copies.md)
+- [A handover showed a part of a batch with mixed timestamps](bugs/membership/handover-splits-mixed-batch.md)
+- [A handover withheld backdated writes of a node that lacked no purged delete](bugs/membership/handover-withholds-backdated-writes.md)
 - [A handover withheld whole partitions, and whole shards](bugs/membership/handover-withholds-whole-partitions.md)
 - [A joiner whose seeds had left waited indefinitely](bugs/membership/joiner-waits-for-departed-seeds.md)
 - [A keyspace that was created during a decommission had dead joiners as replicas](bugs/membership/joiners-vote-in-new-keyspace.md)

@@ -21,14 +21,28 @@ These were compared by reasoning. Only the chosen one was built.
 
 ## Deletes below other deletes
 
-A model-run test found that [a delete could remove half of a statement](../bugs/counters/delete-splits-statement.md). These options were compared by reasoning, and only the first was built.
+A model-run test found that [a delete could remove half of a statement](../bugs/counters/delete-splits-statement.md). These options were compared by reasoning, and the first and the last were built.
 
 | Option | Verdict |
 |---|---|
-| **Refuse a delete that is not above a stored tombstone inside its scope** | Chosen. It needs no further read, but misses a tombstone that is written after the delete's reads |
+| **Refuse a delete that is not above a stored tombstone inside its scope** | Chosen. It needs no further read, but misses a tombstone that another writer stores after the delete's reads |
 | Give all cells of a statement one timestamp if one of them is above a recent tombstone | Complete. But a static counter would gain a cell of 35 bytes for each row that is deleted and incremented, until a fold 15 minutes later: 31 MB at 1,000 rows per second |
 | Read again after the write, and raise the tombstone | A late attempt would then remove later increments |
-| Send all statements of a partition through one writer | It helps only without faults, since replicas can disagree about the writer |
+| Write an intent before the reads, above which every statement opens its cells | Complete, but it needs a new kind of atom and a second synced write for each delete |
+| **Send all deletes of a partition through one writer** | Chosen as well. It helps only while the coordinators agree about the writer, but [the bug needed no fault](../bugs/counters/overlapping-deletes-split-statement.md) |
+
+## Speculative attempts
+
+Node.js and gocql give a speculative attempt a later timestamp, which [can remove later increments](../bugs/counters/speculative-delete-removes-increments.md). A refusal is always safe, but
+a busy counter always has an increment that is later than the delete's timestamp, and must stay deletable.
+
+| Option | Verdict |
+|---|---|
+| Refuse for 30 s after an equal delete, if an increment is later | A counter that is reset every 10 s would fail two of three resets |
+| **Count the second from the first attempt's write, by its HLC time** | Chosen. A slow first attempt is the usual reason for a second one |
+| **Refuse if every selected cell began after the delete's timestamp** | Chosen. A repetition with a new timestamp then succeeds. The cell stores its first update time |
+| Write nothing new whenever the read shows no cell | An increment at ONE that the read has missed would survive a later delete |
+| **Write nothing new if the delete also began before the first was written** | Chosen. One writer runs the attempts back to back, which would have made this race likely |
 
 ## Slow clients
 
@@ -38,15 +52,18 @@ Using the node's time for every delete that is older than 20 s would have let a 
 
 ## What remains
 
-- Two deletes that overlap in time can split a concurrent statement, if the narrower one has the later timestamp and is written after the other's reads.
-- With a raised `cql.max_timestamp_lag` or in `import_mode`, an attempt whose timestamp is over an hour old is a new delete.
-  Two concurrent attempts that are over 3 minutes old can also be raised to different timestamps.
+- While coordinators disagree about the writer, as when it is paused, two overlapping deletes can split a concurrent statement. The narrower one must have the later timestamp, and be written after the other's reads.
+- With a raised `cql.max_timestamp_lag` or in `import_mode`, two such writers can raise attempts that are over 3 minutes old to different timestamps. The raise must depend on the node's time, since the
+  lag is unknown, so only consensus could make them agree. Refusing around each multiple would refuse a client with that constant lag for good. Raising only as far as the stored cells
+  splits a concurrent statement.
+- With the same settings, an attempt whose timestamp is over an hour old is a new delete if it arrives a write window after the first. Without that limit, a client whose clock is years behind could delete a counter only once.
 - A client that lags by over 3 minutes is refused after a delete and an increment, until its clock has passed that delete. A fold counts as a delete, since it may have superseded one.
   So a client that lags by 15 to 60 minutes cannot delete a counter while that is busy. A first version ignored old tombstones of columns, and a test showed that a late attempt then removed later increments.
 - A delete that is older than a stored one, with an increment after that, cannot be told from a late attempt. It is refused, although its client may only have a slow clock.
   The error is `Overloaded`, because every driver shows its message and applications repeat it.
-- A speculative attempt with a later timestamp of its own is a new delete to the server. It is refused if an equal delete is less than 1 s older and a selected cell has a later
-  increment. That misses an attempt that is more than 1 s later, or that reads before the increment and writes after it. Such clients must give the delete one timestamp.
+- A speculative attempt can begin after the first was written, while the response is on its way. To the server that is the same history as a new delete by a client that has the response.
+  If the counter has an increment from before the attempt, the new delete must remove its cell, and with it any later increment in that cell. So it is refused only within 1 s of the first write.
+  If the attempt reads before an increment and writes after it, a new delete would have to cover the cell of an increment at ONE, which looks the same. Such clients must give the delete one timestamp.
 - A request without a default timestamp gets one from its coordinator, so each of its attempts is a new delete.
 - A delete that a writer has not seen can cover one cell of a statement and not another, if they were opened at different times. It takes an increment without a quorum, or a delete
   with an unknown outcome. Giving all cells of a statement one timestamp would open a cell of a static counter for every row.

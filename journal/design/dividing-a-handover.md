@@ -14,13 +14,28 @@ that stays behind may have superseded an atom of a write that is sent.
 | Divide by HLC time | Writes stay whole, but a later write can supersede a part of an earlier one, and a backdated one the reverse |
 | **Divide by timestamp, where no write lies on both sides, and send the highest first** | Chosen. Whatever superseded an atom has at least its timestamp. It serves both cases |
 
+## Writes with mixed timestamps
+
+The first design missed [a batch whose older atoms were all superseded](../bugs/membership/handover-splits-mixed-batch.md). Its other atoms are byte for byte those of a plain write, so no rule of the
+handover alone can tell them apart. These options were compared by reasoning, and only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Withhold the whole partition again | It loses every recent write beside one old one |
+| Record in each shard that a table has had such a batch | It needs a log record on the write path, and does not follow rows through hints and repair |
+| Add a tombstone with the batch's least timestamp | A delete of the partition supersedes it too |
+| **Reserve every 64th HLC time for such writes** | Chosen. Every atom carries it wherever it goes, and no format changes |
+
+The mark does not say how old the lost atoms were, so the cut is above the write. A spread of one microsecond is not marked, since each replacement of a collection has it. Instead, a
+backdated partition is never cut just below an atom.
+
 ## What remains
 
-- An atom below the purge horizon is still withheld if the members may have purged a delete of it. A purged delete looks like no delete, so no protocol can tell whether it would revive a row.
-- That proof does not cover a node that was cut off for less than the grace period. Every delete that it lacks is above its watermark, and so not purged. The replicas therefore check that
-  watermark in place of the timestamps of a last replica's rows, which would otherwise lose everything older than ten days. For other nodes the scan skips the tombstones below the watermark, so
-  the rule is not safe as it stands. It would only save writes that `USING TIMESTAMP` had backdated to near the end of the grace period, and has not been tried.
-- A batch with several `USING TIMESTAMP` values whose older atoms were all superseded looks like a plain write. Its newer atoms then appear without the writes that superseded the others:
-  for a moment in a large partition, and for good if those are backdated. Storage keeps no trace of a superseded atom. Losing every recent write of the partition seemed worse.
+- A node that was cut off for longer than the grace period withholds the atoms below the purge horizon. Take two histories in which it writes a cell, and in one of which the members later delete
+  that cell and purge the tombstone. Afterwards all disks are equal, and the cell must appear in one history and not in the other. Only keeping every tombstone until the node returns would
+  separate them. Most removed nodes never do, and a removal is how an operator lets purging resume. `handsOverWriteOfNodeThatWasCutOffForLongerThanTheGracePeriod` is expected to fail.
+- A write that a node of protocol version 5 has coordinated has no mark, and one in 64 has a false one. The first can appear in part, and the second is withheld with the older writes.
+- The slices of a large partition ignore the marks unless an atom and the watermark are half a grace period old. A batch can then appear in part until the next slice arrives.
+  Otherwise one such batch would keep back every partition with 32 MiB of older writes.
 - Over 32 MiB of writes with one timestamp, or over 262,144 of them in such a partition, cannot be divided, and stay behind with all older ones.
 - The slices of a large partition of counters can show a part of a statement until the last has arrived, since a cell contains many writes.

@@ -1,12 +1,12 @@
 # Which rollbacks and clock errors no node can detect
 
 The manual calls several faults undetectable. A model reviewed whether the journal shows that. A proof needs two histories that give every reachable node the same disk, memory, clocks
-and messages, of which one must be served. Nothing here was built or measured.
+and messages, of which one must be served. Only the handover of a restored node was built.
 
 | Fault | Was there a proof? |
 |---|---|
 | A disk restored with its marker serves stale reads | [Yes](../bugs/disk-proofs/old-disk-with-marker.md). It rests on the promise that a process restart needs no absent replica |
-| Its rebuild discards the writes that only it has acknowledged since | No, and a fix is left to try |
+| Its rebuild discards the writes that only it has acknowledged since | No. It now hands them over; see below |
 | All replicas are rolled back together | No; see below |
 | An image of the only member | [Yes](sole-acceptor-growth.md) |
 | A step of all clocks, and a client that is slightly ahead | [Yes](../bugs/clocks/undetectable-clock-errors.md) |
@@ -14,9 +14,22 @@ and messages, of which one must be served. Nothing here was built or measured.
 
 ## Writes that a restored node has acknowledged
 
-Once the rollback is detected, these writes are still on the node's disk, so nothing makes their loss necessary. The rebuild drops them because their HLC times are below the peers' watermark,
-like those of old rows whose tombstones may have been purged. A removed node has the same problem, and [hands over](../../docs/internals/handover.md) the atoms that are younger than
-the grace period. A rolled-back node could do so before its discard. It must not repeat counter cells that have been folded, and the rebuild would start later.
+Once the rollback is detected, these writes are still on the node's disk, so nothing makes their loss necessary. The rebuild [dropped them](../bugs/disk-proofs/rebuild-discards-restored-writes.md) because their HLC times
+are below the peers' watermark, like those of old rows whose tombstones may have been purged. The options were compared by reasoning.
+
+| Option | Verdict |
+|---|---|
+| Keep the atoms, or give them new HLC times locally | The node may lack the epoch that lowered a grace period, and its peers' floors. It would need a second copy of the rules for late writes |
+| **Send them to a member, as a removed node does** | Chosen. The replicas apply those rules, and the messages exist |
+| Write them at a majority | The node itself cannot acknowledge, so that fails with two replicas or beside a stopped one. They are written at ONE, as they were first |
+| Do so after every rollback | A rebooted image has acknowledged nothing, but may have hours of unrepaired writes. Only a replica that had a proof, or a marked start since its last confirmation, hands over |
+| Include counters | A writer that resumes with its memory keeps its id. Its cell would replace the lost version, which has increments that a quorum acknowledged |
+
+These writes are still lost:
+
+- Increments, for the last reason. `keepsIncrementsThatOnlyRestoredDiskHas` is expected to fail.
+- Those of a machine that resumed with its memory, and then rebooted before the rollback was detected. Its disk looks like a rebooted image.
+- Those that are older than the grace period by then, in a damaged range, or on a node whose shard count changes before the handover.
 
 ## All replicas together
 
@@ -38,6 +51,9 @@ That argument assumes that the nodes have no other witness of the time. They hav
 - **Clients' default timestamps.** Right clients of wrong nodes look like wrong clients of right nodes, so they cannot decide which is right. But purging could pause while most clients lag by more than
   the grace period, which is safe in both histories. It does not help while no client writes, and clients could then delay purging.
 - **The kernel's report that its clock is not synchronized.** The cluster clock could wait for it before it adopts a later time. Machines without NTP would need a setting, and a wrong time server passes.
+
+Neither narrowing affects which write wins. For that, a write would have to outrank every acknowledged one whatever its timestamp. But the promise is that the highest timestamp wins, and a client that is
+1 s slow sends the same bytes as a late retry, which must lose. So a server that lets the first win also lets the second undo a later write.
 
 **Tests.** These assert the promises, and are expected to fail: `answersNoReadFromImageRestoredWithItsMarker`, `answersNoReadAfterAllReplicasAreRolledBackTogether`,
 `confirmsNoEpochFromImageOfSoleSeedThatWasAlone`, `returnsWriteThatFollowsWriteUnderFastClocks` and `returnsWriteThatFollowsWriteOfSlightlyFastClient`.

@@ -7,7 +7,7 @@
 **Cause.** The cell of `n` was opened above the row's tombstone, and that of the static `total` in the past. The second delete had a timestamp between them, and had read before either existed.
 
 **Fix.** A delete is refused if a stored tombstone inside its scope has at least its timestamp, unless stored tombstones cover its whole scope already.
-[Two deletes that overlap in time](../../design/counter-deletes.md#deletes-below-other-deletes) can still split a statement.
+[Two deletes that overlap in time](overlapping-deletes-split-statement.md) needed a further fix.
 
 **Cost.** A delete of a partition, a range or a row gets `Overloaded` if a narrower delete with a later timestamp has overtaken it.
 

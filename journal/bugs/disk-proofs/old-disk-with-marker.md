@@ -17,8 +17,8 @@ For votes, a starting peer counts only once it has sent something. A peer that w
 **What no fix can cover.** Let node 1 be restored with its marker, and reach only nodes that have recorded no later position. Its disk, its marker and those nodes
 are then exactly as after a process restart at the moment of the image, from which a cluster with a rack down must recover. Any rule that
 serves there serves here. [The guarantees](../../../docs/reference/guarantees.md#old-disks) state this as an assumption, and
-`DiskProofTest.acceptsImageRestoredWithItsMarkerIfNoReachablePeerHasLaterPosition` shows it. The argument does not cover the writes that the rebuild discards; see
-[the review of these limits](../../design/undetectable-faults.md).
+`DiskProofTest.acceptsImageRestoredWithItsMarkerIfNoReachablePeerHasLaterPosition` shows it. The writes that such a node acknowledges are
+[handed over](rebuild-discards-restored-writes.md) before its rebuild.
 
 **Cost.** A process restart beside a node that has just failed serves only once gossip has that node down, after about 10 s. If a rack returns before any peer has checked a vouched node ([but not afterwards](../membership/failing-start-ends-quorum.md)), that node
 serves nothing from the start of each peer's gossip until the end of its log replay. A peer that gossip has alive, but that no round reaches, keeps the proof withdrawn.

@@ -11,6 +11,7 @@ import dev.tutti.core.runtime.Rpc;
 import dev.tutti.replication.convergence.Convergence;
 import dev.tutti.replication.convergence.recovery.NodeDisk;
 import dev.tutti.replication.convergence.state.RangeReplica;
+import dev.tutti.replication.handover.RollbackHandover;
 import dev.tutti.replication.hints.HintService;
 import dev.tutti.replication.replica.Replica;
 import dev.tutti.replication.replica.ReplicaServer;
@@ -48,8 +49,16 @@ record DataShard(ShardContext context, Replica replica, Coordinator coordinator,
         EventLoop loop = shardLoop.eventLoop();
         var rpc = new Rpc(loop, shardLoop.transport());
         var metadata = new ShardMetadata(loop, cluster);
-        var convergence =
-                new Convergence(settings.convergence(), loop, rpc, storage, cluster, metadata, scheduler, disk);
+        var convergence = new Convergence(
+                settings.convergence(),
+                loop,
+                rpc,
+                storage,
+                cluster,
+                metadata,
+                scheduler,
+                disk,
+                new RollbackHandover(loop, rpc, storage, cluster, settings));
         metadata.addListener(convergence::onMetadataChanged);
         // A peer's override reaches this replica through a round, perhaps long before the metadata records it.
         storage.setDataLossSource(() -> cluster.hasAcceptedDataLoss() || convergence.hasUnmergedReplica());

@@ -18,16 +18,22 @@ public record Mutation(PartitionKey key, byte[] rows) {
      * or the rows lose canonical form.
      */
     public Times assignHlcTime(long hlcTime) {
-        return visitTimes(true, hlcTime);
+        return visitTimes(true, hlcTime, false);
+    }
+
+    /** Like {@link #assignHlcTime}, but raises minHlcTime to a {@linkplain HlcTimes reserved time} if the timestamps are mixed. */
+    public Times assignMarkedHlcTime(long minHlcTime) {
+        return visitTimes(true, minHlcTime, true);
     }
 
     /** @throws dev.tutti.core.bytes.MalformedDataException if rows cannot be parsed */
     public Times computeTimes() {
-        return visitTimes(false, 0);
+        return visitTimes(false, 0, false);
     }
 
-    private Times visitTimes(boolean assignsHlcTime, long newHlcTime) {
+    private Times visitTimes(boolean assignsHlcTime, long newHlcTime, boolean marksMixedWrite) {
         long minTimestamp = Long.MAX_VALUE;
+        long maxTimestamp = Long.MIN_VALUE;
         long minHlcTime = Long.MAX_VALUE;
         long maxHlcTime = Long.MIN_VALUE;
         var atom = new AtomCursor();
@@ -37,11 +43,15 @@ public record Mutation(PartitionKey key, byte[] rows) {
                     atom.overwriteHlcTime(newHlcTime);
                 }
                 minTimestamp = Math.min(minTimestamp, atom.timestamp());
+                maxTimestamp = Math.max(maxTimestamp, atom.timestamp());
                 minHlcTime = Math.min(minHlcTime, atom.hlcTime());
                 maxHlcTime = Math.max(maxHlcTime, atom.hlcTime());
             }
         }
-        return new Times(minTimestamp, minHlcTime, maxHlcTime);
+        // The replacement of a collection has a tombstone just below its cells, and is not mixed.
+        return marksMixedWrite && minTimestamp < maxTimestamp && minTimestamp + 1 < maxTimestamp
+                ? assignHlcTime(HlcTimes.roundUpToMixedWrite(newHlcTime))
+                : new Times(minTimestamp, minHlcTime, maxHlcTime);
     }
 
     public long computeHash() {

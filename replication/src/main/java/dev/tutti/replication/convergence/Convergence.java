@@ -21,6 +21,7 @@ import dev.tutti.replication.convergence.recovery.NodeDisk;
 import dev.tutti.replication.convergence.recovery.RackObservers;
 import dev.tutti.replication.convergence.recovery.ReadinessTracker;
 import dev.tutti.replication.convergence.recovery.ReplicaEligibility;
+import dev.tutti.replication.convergence.recovery.RestoredWrites;
 import dev.tutti.replication.convergence.recovery.RollbackDetector;
 import dev.tutti.replication.convergence.recovery.UncheckedNodePublisher;
 import dev.tutti.replication.convergence.round.ClosedTimestampPublisher;
@@ -100,7 +101,8 @@ public final class Convergence {
             ClusterService cluster,
             Supplier<ClusterMetadata> metadataView,
             BackgroundScheduler scheduler,
-            NodeDisk disk) {
+            NodeDisk disk,
+            RestoredWrites.Sender restoredWriteSender) {
         this.disk = disk;
         int rangeCount = metadataView.get().getRangeCount();
         var transfer = new TransferContext(
@@ -109,7 +111,8 @@ public final class Convergence {
         context = new ConvergenceContext(settings, transfer, cluster, metadataView);
 
         table = new ReplicaTable(context, disk.getShardCount());
-        rollbacks = new RollbackDetector(context, table, store, disk);
+        var restoredWrites = new RestoredWrites(context, table, store, restoredWriteSender);
+        rollbacks = new RollbackDetector(context, table, store, disk, restoredWrites);
         eligibility = new ReplicaEligibility(table, rollbacks);
 
         purgeRules = new PurgeRules(context, table);
@@ -126,7 +129,8 @@ public final class Convergence {
                 waiters::isRepairRequested,
                 this::requestProgress);
         var pullFactory = new Pull.Factory(context, table, store);
-        discarder = new Discarder(context, table, store, closedTimestampPublisher, this::requestProgress);
+        discarder =
+                new Discarder(context, table, store, closedTimestampPublisher, restoredWrites, this::requestProgress);
         pulls = new PullScheduler(
                 context, pullFactory, closedTimestampPublisher, purgeRules, discarder, this::requestProgress);
         transferProgress = new TransferProgressUpdater(context, table, pulls);

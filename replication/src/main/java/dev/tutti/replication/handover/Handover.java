@@ -11,6 +11,7 @@ import dev.tutti.core.runtime.Rpc;
 import dev.tutti.core.runtime.WorkClass;
 import dev.tutti.replication.NodeEnvironment;
 import dev.tutti.replication.NodeSettings;
+import dev.tutti.replication.convergence.state.StoredWatermarks;
 import dev.tutti.replication.handover.HandoverException.Result;
 import dev.tutti.replication.handover.HandoverProtocol.Outcome;
 import dev.tutti.storage.StorageEngine;
@@ -45,7 +46,7 @@ public final class Handover {
         this.settings = settings;
         this.exclusion = exclusion;
         loop = environment.control().eventLoop();
-        client = new HandoverClient(loop, controlRpc, exclusion, settings);
+        client = new HandoverClient(loop, controlRpc, exclusion.getMetadata(), exclusion.getDiskId(), settings);
         recordFile = new DurableFile(
                 loop,
                 environment.fileSystem(),
@@ -72,33 +73,17 @@ public final class Handover {
                         environment.shards().get(shard).eventLoop(),
                         engines.get(shard),
                         Shards.selectRanges(shard, engines.size(), metadata.getRangeCount()),
-                        exclusion,
+                        new UnrepairedScan.Selection(
+                                null, () -> StoredWatermarks.load(engines.get(shard), metadata.getRangeCount())),
                         client))
                 .toList();
         long timeoutNanos =
                 RECORD_TIMEOUT_INTERVALS * settings.cluster().probeInterval().toNanos();
-        return Futures.repeatWhile(loop, () -> runPasses(shards)).thenCompose(_ -> {
+        return ShardHandover.runUntilComplete(loop, client, shards).thenCompose(_ -> {
             var report = HandoverReport.createEmpty();
             shards.forEach(shard -> report.addReport(shard.getReport()));
             return recordFile.write(Cbor.encode(report)).applyToEither(loop.delay(timeoutNanos), _ -> report);
         });
-    }
-
-    /**
-     * Gives each incomplete shard one pass, so that a partition that keeps failing delays no other. Returns whether further
-     * passes follow, and fails if they have stopped making progress.
-     */
-    private CompletableFuture<Boolean> runPasses(List<ShardHandover> shards) {
-        CompletableFuture<Void> passes = CompletableFuture.completedFuture(null);
-        for (ShardHandover shard : shards) {
-            passes = shard.isComplete() ? passes : passes.thenCompose(_ -> shard.runPass());
-        }
-        return passes.thenCompose(_ -> shards.stream().allMatch(ShardHandover::isComplete)
-                ? CompletableFuture.completedFuture(false)
-                : client.delayRetry(shards.stream()
-                        .mapToLong(ShardHandover::getProgressNanos)
-                        .max()
-                        .orElseThrow()));
     }
 
     private HandoverException describeReport(HandoverReport report) {

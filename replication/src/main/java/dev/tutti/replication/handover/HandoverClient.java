@@ -1,6 +1,5 @@
 package dev.tutti.replication.handover;
 
-import dev.tutti.cluster.ExclusionException;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.core.data.PartitionKey;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Sends partitions to one member at a time, and turns to the next after any failure. Confined to the control loop. */
+/** Sends partitions to one member at a time, and turns to the next after any failure. Confined to the loop of its RPC. */
 final class HandoverClient {
     private static final Logger LOGGER = LoggerFactory.getLogger(HandoverClient.class);
 
@@ -40,11 +39,21 @@ final class HandoverClient {
     private record PendingPartition(UnrepairedRows rows, int cutCount) {
         @Nullable
         PendingPartition selectNewerWrites(Response response) {
-            Long refusedTimestamp = response.refusedTimestamps().get(rows.key().tableId());
+            Long refusedTimestamp =
+                    response.refusedTimestamps().get(rows.getKey().tableId());
             UnrepairedRows newerRows = refusedTimestamp == null || cutCount == MAX_CUT_COUNT
                     ? null
                     : rows.selectNewerWrites(refusedTimestamp + (FIRST_CUT_MARGIN_MICROS << cutCount));
             return newerRows == null ? null : new PendingPartition(newerRows, cutCount + 1);
+        }
+
+        /** Returns whether the watermark could stand for the refused timestamps, once all tombstones are applied. */
+        boolean needsFullScan(Response response) {
+            return !rows.hasAppliedAllTombstones()
+                    && rows.partition().isDivisible()
+                    && rows.partition().watermark()
+                            > response.refusedTimestamps()
+                                    .getOrDefault(rows.getKey().tableId(), Long.MAX_VALUE);
         }
     }
 
@@ -58,11 +67,11 @@ final class HandoverClient {
 
     private String lastFailure = "no other member or seed is known";
 
-    HandoverClient(EventLoop loop, Rpc rpc, ExclusionException exclusion, NodeSettings settings) {
+    HandoverClient(EventLoop loop, Rpc rpc, ClusterMetadata metadata, long diskId, NodeSettings settings) {
         this.loop = loop;
         this.rpc = rpc;
-        metadata = exclusion.getMetadata();
-        diskId = exclusion.getDiskId();
+        this.metadata = metadata;
+        this.diskId = diskId;
         intervalNanos = settings.cluster().probeInterval().toNanos();
         callTimeoutNanos =
                 BulkWriter.computeTimeoutNanos(settings.request().timeout().toNanos());
@@ -77,27 +86,31 @@ final class HandoverClient {
     /**
      * Gives listener one outcome per partition. It repeats those that have failed while their number falls, and fails if no
      * member answers within the progress timeout. Of a backdated partition, it sends the newer writes.
+     *
+     * @return the partitions without an outcome, which must be read again with all their tombstones
      */
-    CompletableFuture<Void> sendPartitions(
+    CompletableFuture<List<UnrepairedPartition>> sendPartitions(
             List<UnrepairedRows> partitions, BiConsumer<PartitionKey, Outcome> listener) {
         var pending = new ArrayList<PendingPartition>();
         partitions.forEach(partition -> pending.add(new PendingPartition(partition, 0)));
+        var deferred = new ArrayList<UnrepairedPartition>();
         long startNanos = getNowNanos();
         return Futures.repeatWhile(
-                loop,
-                () -> pending.isEmpty()
-                        ? CompletableFuture.completedFuture(false)
-                        : callMember(createRequest(pending))
-                                .thenApply(response -> removeCompleted(pending, response, listener))
-                                .exceptionallyCompose(_ -> delayRetry(startNanos)));
+                        loop,
+                        () -> pending.isEmpty()
+                                ? CompletableFuture.completedFuture(false)
+                                : callMember(createRequest(pending))
+                                        .thenApply(response -> removeCompleted(pending, deferred, response, listener))
+                                        .exceptionallyCompose(_ -> delayRetry(startNanos)))
+                .thenApply(_ -> deferred);
     }
 
     private Request createRequest(List<PendingPartition> pending) {
         var watermarks = new TreeMap<Integer, Long>();
         for (int index = 0; index < pending.size(); index++) {
-            long watermark = pending.get(index).rows().watermark();
-            if (watermark != UnrepairedRows.NO_WATERMARK) {
-                watermarks.put(index, watermark);
+            UnrepairedRows rows = pending.get(index).rows();
+            if (rows.hasAppliedAllTombstones()) {
+                watermarks.put(index, rows.partition().watermark());
             }
         }
         return new Request(
@@ -112,13 +125,20 @@ final class HandoverClient {
 
     /** Returns whether a partition remains pending. */
     private static boolean removeCompleted(
-            List<PendingPartition> pending, Response response, BiConsumer<PartitionKey, Outcome> listener) {
+            List<PendingPartition> pending,
+            List<UnrepairedPartition> deferred,
+            Response response,
+            BiConsumer<PartitionKey, Outcome> listener) {
         boolean hasProgress = response.outcomes().stream().anyMatch(outcome -> outcome != Outcome.FAILED);
         List<PendingPartition> sent = List.copyOf(pending);
         pending.clear();
         for (int index = 0; index < sent.size(); index++) {
             PendingPartition partition = sent.get(index);
             Outcome outcome = response.outcomes().get(index);
+            if (outcome == Outcome.BACKDATED && partition.needsFullScan(response)) {
+                deferred.add(partition.rows().partition());
+                continue;
+            }
             PendingPartition next = switch (outcome) {
                 case FAILED -> hasProgress ? partition : null;
                 case BACKDATED -> partition.selectNewerWrites(response);
@@ -128,7 +148,7 @@ final class HandoverClient {
                 pending.add(next);
             } else {
                 boolean isPartial = outcome == Outcome.WRITTEN && partition.cutCount() > 0;
-                listener.accept(partition.rows().key(), isPartial ? Outcome.BACKDATED : outcome);
+                listener.accept(partition.rows().getKey(), isPartial ? Outcome.BACKDATED : outcome);
             }
         }
         return !pending.isEmpty();
@@ -147,6 +167,14 @@ final class HandoverClient {
         }
         lastFailure = message;
         Collections.rotate(addresses, 1);
+    }
+
+    ClusterMetadata getMetadata() {
+        return metadata;
+    }
+
+    long getDiskId() {
+        return diskId;
     }
 
     long getNowNanos() {

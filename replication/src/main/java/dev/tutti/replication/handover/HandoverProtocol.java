@@ -7,11 +7,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 
-/** The messages from the control loop of a former member to that of any member. */
+/** The messages from a former or rolled-back member to the control loop of any member. */
 final class HandoverProtocol {
     /** What has become of one partition. The names are stored. */
     enum Outcome {
-        /** It is durable on a majority of its present replicas. */
+        /** It is durable on a majority of its present replicas, or on one if a member has sent it. */
         WRITTEN,
         /** Its table was dropped or truncated. */
         DROPPED,
@@ -26,7 +26,7 @@ final class HandoverProtocol {
     /**
      * @param epoch the sender's, so that a table which the receiver does not know is a dropped one
      * @param diskId the sender's, which selects its {@link dev.tutti.cluster.metadata.HandoverPeriod}; 0 if unknown
-     * @param watermarks by the index of a partition that has all the sender's atoms, the range's watermark; may lack any
+     * @param watermarks by the index of a partition to which all the sender's tombstones were applied, the range's watermark; may lack any
      */
     record Request(UUID clusterId, long epoch, List<Mutation> partitions, long diskId, Map<Integer, Long> watermarks) {
         Request {

@@ -16,6 +16,7 @@ import dev.tutti.replication.ShardContext;
 import dev.tutti.replication.handover.HandoverProtocol.Outcome;
 import dev.tutti.replication.handover.HandoverProtocol.Request;
 import dev.tutti.replication.handover.HandoverProtocol.Response;
+import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.counter.CounterCells;
 import dev.tutti.replication.request.dispatch.ShardRouter;
 import dev.tutti.replication.request.write.BatchWriteMode;
@@ -88,7 +89,8 @@ public final class HandoverReceiver {
         CounterPolicy policy = CounterPolicy.of(metadata.getIdentity());
         HandoverPeriod period = findPeriod(metadata, request.diskId(), partition);
         Long watermark = request.watermarks().get(index);
-        // The watermark of a last replica advances after its replacement. The window allows for the offset of clocks.
+        // The watermark of a last replica advances even after its replacement. The window allows for the offset of
+        // clocks.
         long completeHlcTime = period == null || watermark == null
                 ? BatchWriteMode.NO_HLC_TIME
                 : Math.min(watermark, period.startMicros() - policy.writeWindowMicros());
@@ -102,8 +104,11 @@ public final class HandoverReceiver {
             return CompletableFuture.completedFuture(Outcome.BACKDATED);
         }
         var mode = BatchWriteMode.createHandover(completeHlcTime);
-        BulkWriter.Sender sender = (mutation, time, dependency, consistency, callback) ->
-                router.writeForBatch(mutation, time, dependency, consistency, mode, callback);
+        // A member that rebuilds cannot acknowledge, and had promised only one copy of a write that no other replica
+        // has.
+        boolean isFromMember = metadata.getNodes().stream().anyMatch(node -> node.diskId() == request.diskId());
+        BulkWriter.Sender sender = (mutation, time, dependency, consistency, callback) -> router.writeForBatch(
+                mutation, time, dependency, isFromMember ? ConsistencyLevel.ONE : consistency, mode, callback);
         return writer.write(partition, sender)
                 .thenApply(_ -> getHlcTimeBound() > maxHlcTime ? Outcome.BACKDATED : Outcome.WRITTEN);
     }

@@ -1,12 +1,13 @@
 package dev.tutti.replication.handover;
 
+import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.AtomCursor;
+import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.Tokens;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.core.runtime.WorkClass;
 import dev.tutti.replication.handover.HandoverProtocol.Outcome;
-import dev.tutti.replication.handover.UnrepairedScan.LargePartition;
 import dev.tutti.storage.PartitionScanner;
 import dev.tutti.storage.ScanRequest;
 import dev.tutti.storage.StorageEngine;
@@ -18,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Hands over a partition that exceeds one write, in slices of whole writes. The slices go in descending order of their
  * timestamps, so whatever supersedes an atom of a write arrives no later than that write. Each slice takes two scans of
- * the partition. Confined to the control loop.
+ * the partition. They apply all its tombstones, so a backdated partition of any size is read this way too. Confined to the control loop.
  */
 final class LargePartitionHandover {
     private static final int SLICE_BYTES = UnrepairedScan.MAX_PARTITION_BYTES / 2;
@@ -37,8 +38,11 @@ final class LargePartitionHandover {
     private final EventLoop shardLoop;
     private final StorageEngine storage;
     private final HandoverClient client;
-    private final LargePartition partition;
+    private final UnrepairedPartition partition;
     private final ScanRequest request;
+
+    /** The members may refuse a timestamp up to this before the last slice is sent. It is half a grace period old. */
+    private final long riskTimestamp;
 
     /** The atoms above this have been handed over. */
     private long maxTimestamp = Long.MAX_VALUE;
@@ -50,7 +54,7 @@ final class LargePartitionHandover {
             EventLoop shardLoop,
             StorageEngine storage,
             HandoverClient client,
-            LargePartition partition,
+            UnrepairedPartition partition,
             int rangeCount) {
         this.controlLoop = controlLoop;
         this.shardLoop = shardLoop;
@@ -59,7 +63,14 @@ final class LargePartitionHandover {
         this.partition = partition;
         var ranges = new BitSet();
         ranges.set(Tokens.getRange(partition.key().token(), rangeCount));
-        request = new ScanRequest(List.of(partition.key().tableId()), ranges, partition.hlcTimeBound(), null);
+        PartitionKey key = partition.key();
+        PartitionKey afterKey =
+                key.bytes().length == 0 ? null : new PartitionKey(key.tableId(), key.token(), Bytes.EMPTY);
+        request = new ScanRequest(List.of(key.tableId()), ranges, ScanRequest.ALL_HLC_TIMES, afterKey);
+        riskTimestamp = partition
+                .table()
+                .gracePolicy()
+                .getBatchHorizonMicros(controlLoop.getClock().getWallMicros());
     }
 
     /** Returns the outcome of the first slice that is not written, or WRITTEN. */
@@ -75,28 +86,37 @@ final class LargePartitionHandover {
         while (scanner.nextRow()) {
             long keyBytes = scanner.getRow().keyLength();
             for (atom.reset(scanner.getRow()); atom.next(); ) {
-                if (atom.timestamp() <= maxTimestamp) {
+                if (isPending(atom)) {
                     long byteCount = ATOM_OVERHEAD_BYTES + keyBytes + atom.valueLength();
                     intervals.addAtom(
                             atom.hlcTime(), atom.timestamp(), byteCount + (atom.hasPath() ? atom.pathLength() : 0));
                 }
             }
         }
-        return intervals.findCut(WriteIntervals.NO_CUT, SLICE_BYTES);
+        // If a later slice were refused, the write with mixed timestamps would remain without what superseded a part of
+        // it.
+        boolean mayBeRefused = Math.max(intervals.getMinTimestamp(), partition.watermark()) <= riskTimestamp;
+        long minCut = mayBeRefused ? intervals.getMaxMixedTimestamp() : WriteIntervals.NO_CUT;
+        long cut = intervals.findCut(minCut, SLICE_BYTES);
+        return cut == Long.MAX_VALUE ? WriteIntervals.NO_CUT : cut;
+    }
+
+    private boolean isPending(AtomCursor atom) {
+        return atom.hlcTime() > partition.hlcTimeBound() && atom.timestamp() <= maxTimestamp;
     }
 
     /** Returns whether another slice follows. */
     private CompletableFuture<Boolean> sendSlice(long cut) {
-        return scanPartition(scanner -> UnrepairedScan.readRows(
-                        scanner, atom -> atom.timestamp() > cut && atom.timestamp() <= maxTimestamp))
+        return scanPartition(
+                        scanner -> UnrepairedScan.readRows(scanner, atom -> atom.timestamp() > cut && isPending(atom)))
                 .thenCompose(rows -> {
                     if (rows.length == 0 || rows.length > UnrepairedScan.MAX_PARTITION_BYTES) {
-                        outcome = Outcome.TOO_LARGE;
+                        // Without rows, tombstones that the members have cover all pending atoms.
+                        outcome = rows.length == 0 ? Outcome.WRITTEN : Outcome.TOO_LARGE;
                         return CompletableFuture.completedFuture(false);
                     }
                     maxTimestamp = cut;
-                    var slice =
-                            new UnrepairedRows(partition.key(), rows, partition.isDivisible(), partition.watermark());
+                    var slice = new UnrepairedRows(partition, rows, true);
                     return client.sendPartitions(List.of(slice), (_, sliceOutcome) -> outcome = sliceOutcome)
                             .thenApply(_ -> outcome == Outcome.WRITTEN && cut != WriteIntervals.NO_CUT);
                 });

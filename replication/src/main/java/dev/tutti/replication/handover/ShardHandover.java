@@ -1,6 +1,5 @@
 package dev.tutti.replication.handover;
 
-import dev.tutti.cluster.ExclusionException;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.TableMetadata;
@@ -16,19 +15,20 @@ import dev.tutti.storage.StorageEngine;
 import dev.tutti.storage.StorageException;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Hands over one shard, in passes. Each pass repeats the ranges in which a partition has failed. Confined to the control
- * loop, which waits while {@link #openScan} runs on the shard's loop.
+ * loop, which waits while {@link #openScan} runs on the shard's loop. A {@link RollbackHandover} uses one loop for both.
  */
 final class ShardHandover {
     private final EventLoop controlLoop;
     private final EventLoop shardLoop;
     private final StorageEngine storage;
     private final ClusterMetadata metadata;
-    private final long diskId;
+    private final UnrepairedScan.Selection selection;
     private final HandoverClient client;
     private final BitSet pendingRanges;
     private final HandoverReport report = HandoverReport.createEmpty();
@@ -43,19 +43,42 @@ final class ShardHandover {
             EventLoop shardLoop,
             StorageEngine storage,
             BitSet ranges,
-            ExclusionException exclusion,
+            UnrepairedScan.Selection selection,
             HandoverClient client) {
         this.controlLoop = controlLoop;
         this.shardLoop = shardLoop;
         this.storage = storage;
-        metadata = exclusion.getMetadata();
-        diskId = exclusion.getDiskId();
+        this.selection = selection;
+        metadata = client.getMetadata();
         this.client = client;
         pendingRanges = ranges;
         progressNanos = client.getNowNanos();
     }
 
-    boolean isComplete() {
+    /** Fails if the passes have stopped making progress. */
+    static CompletableFuture<Void> runUntilComplete(
+            EventLoop controlLoop, HandoverClient client, List<ShardHandover> shards) {
+        return Futures.repeatWhile(controlLoop, () -> runPasses(client, shards));
+    }
+
+    /**
+     * Gives each incomplete shard one pass, so that a partition that keeps failing delays no other. Returns whether further
+     * passes follow, and fails if they have stopped making progress.
+     */
+    private static CompletableFuture<Boolean> runPasses(HandoverClient client, List<ShardHandover> shards) {
+        CompletableFuture<Void> passes = CompletableFuture.completedFuture(null);
+        for (ShardHandover shard : shards) {
+            passes = shard.isComplete() ? passes : passes.thenCompose(_ -> shard.runPass());
+        }
+        return passes.thenCompose(_ -> shards.stream().allMatch(ShardHandover::isComplete)
+                ? CompletableFuture.completedFuture(false)
+                : client.delayRetry(shards.stream()
+                        .mapToLong(ShardHandover::getProgressNanos)
+                        .max()
+                        .orElseThrow()));
+    }
+
+    private boolean isComplete() {
         return pendingRanges.isEmpty();
     }
 
@@ -64,12 +87,12 @@ final class ShardHandover {
     }
 
     /** Returns when a pass last completed a range. */
-    long getProgressNanos() {
+    private long getProgressNanos() {
         return progressNanos;
     }
 
     /** Sends the pending ranges once. Fails if no member answers. */
-    CompletableFuture<Void> runPass() {
+    private CompletableFuture<Void> runPass() {
         reportsByRange.clear();
         return CompletableFuture.supplyAsync(this::openScan, shardLoop)
                 .thenComposeAsync(
@@ -81,29 +104,37 @@ final class ShardHandover {
     }
 
     private UnrepairedScan openScan() {
-        Map<Integer, StoredWatermarks> states = StoredWatermarks.load(storage, metadata.getRangeCount());
+        Map<Integer, StoredWatermarks> states = selection.stateLoader().get();
         states.values().forEach(state -> state.rebuildingRanges().stream().forEach(report.damagedRanges()::add));
         DamageReport damage = storage.getDamage();
         if (damage != null) {
             damage.getRanges().stream().filter(pendingRanges::get).forEach(report.damagedRanges()::add);
             pendingRanges.andNot(damage.getRanges());
         }
-        return new UnrepairedScan(storage, metadata, diskId, states, pendingRanges);
+        return new UnrepairedScan(storage, metadata, client.getDiskId(), selection.tableIds(), states, pendingRanges);
     }
 
     /** Returns whether another batch follows. */
     private CompletableFuture<Boolean> sendBatch(UnrepairedScan scan) {
         return controlLoop.submitBlocking(WorkClass.READ, scan::readBatch).thenCompose(batch -> {
             batch.droppedKeys().forEach(key -> recordOutcome(key, Outcome.DROPPED));
-            CompletableFuture<Void> sends = client.sendPartitions(batch.partitions(), this::recordOutcome);
-            for (UnrepairedScan.LargePartition partition : batch.largePartitions()) {
-                var handover = new LargePartitionHandover(
-                        controlLoop, shardLoop, storage, client, partition, metadata.getRangeCount());
-                sends = sends.thenCompose(_ -> handover.run())
-                        .thenAccept(outcome -> recordOutcome(partition.key(), outcome));
-            }
-            return sends.thenApply(_ -> !batch.isLast());
+            return client.sendPartitions(batch.partitions(), this::recordOutcome)
+                    .thenCompose(this::sendSingly)
+                    .thenCompose(_ -> sendSingly(batch.largePartitions()))
+                    .thenApply(_ -> !batch.isLast());
         });
+    }
+
+    /** Reads each partition again, with a scan of its own. */
+    private CompletableFuture<Void> sendSingly(List<UnrepairedPartition> partitions) {
+        CompletableFuture<Void> sends = CompletableFuture.completedFuture(null);
+        for (UnrepairedPartition partition : partitions) {
+            var handover = new LargePartitionHandover(
+                    controlLoop, shardLoop, storage, client, partition, metadata.getRangeCount());
+            sends = sends.thenCompose(_ -> handover.run())
+                    .thenAccept(outcome -> recordOutcome(partition.key(), outcome));
+        }
+        return sends;
     }
 
     private void recordOutcome(PartitionKey key, Outcome outcome) {

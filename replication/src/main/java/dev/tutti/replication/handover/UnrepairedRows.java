@@ -12,11 +12,12 @@ import org.jspecify.annotations.Nullable;
  * Whole writes of one partition, which are handed over together.
  *
  * @param rows a row list whose atoms still have their HLC times
- * @param isDivisible false for counters, whose cells each contain parts of many writes
- * @param watermark the range's, if rows come from a scan that has applied all tombstones; else {@link #NO_WATERMARK}
+ * @param hasAppliedAllTombstones false if the scan has skipped the tombstones up to the watermark, which may cover rows
  */
-record UnrepairedRows(PartitionKey key, byte[] rows, boolean isDivisible, long watermark) {
-    static final long NO_WATERMARK = Long.MIN_VALUE;
+record UnrepairedRows(UnrepairedPartition partition, byte[] rows, boolean hasAppliedAllTombstones) {
+    PartitionKey getKey() {
+        return partition.key();
+    }
 
     Mutation createMutation() {
         var output = new RowListWriter();
@@ -28,13 +29,13 @@ record UnrepairedRows(PartitionKey key, byte[] rows, boolean isDivisible, long w
             }
             output.endRow();
         }
-        return new Mutation(key, output.output().toByteArray());
+        return new Mutation(getKey(), output.output().toByteArray());
     }
 
     /** Returns the whole writes above refusedTimestamp, or null if those are none or all. */
     @Nullable
     UnrepairedRows selectNewerWrites(long refusedTimestamp) {
-        if (!isDivisible) {
+        if (!partition.isDivisible()) {
             return null;
         }
         var intervals = new WriteIntervals(Integer.MAX_VALUE);
@@ -42,9 +43,11 @@ record UnrepairedRows(PartitionKey key, byte[] rows, boolean isDivisible, long w
         for (RowCursor row = new RowCursor().reset(rows); row.next(); ) {
             for (atom.reset(row); atom.next(); ) {
                 intervals.addAtom(atom.hlcTime(), atom.timestamp(), 0);
+                // Another write may have superseded an atom just below, such as the tombstone of a replaced collection.
+                intervals.addAtom(atom.hlcTime(), atom.timestamp() - 1, 0);
             }
         }
-        long cut = intervals.findCut(refusedTimestamp, Long.MAX_VALUE);
+        long cut = intervals.findCut(Math.max(refusedTimestamp, intervals.getMaxMixedTimestamp()), Long.MAX_VALUE);
         if (cut == WriteIntervals.NO_CUT || cut == Long.MAX_VALUE) {
             return null;
         }
@@ -52,6 +55,6 @@ record UnrepairedRows(PartitionKey key, byte[] rows, boolean isDivisible, long w
         for (RowCursor row = new RowCursor().reset(rows); row.next(); ) {
             var _ = output.copyRow(row, kept -> kept.timestamp() > cut);
         }
-        return new UnrepairedRows(key, output.output().toByteArray(), true, watermark);
+        return new UnrepairedRows(partition, output.output().toByteArray(), hasAppliedAllTombstones);
     }
 }

@@ -1,5 +1,7 @@
 package dev.tutti.replication.handover;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.InternalTable;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
@@ -23,6 +25,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the atoms of a shard that no other replica is known to have: those above the range watermark, and all those of a
@@ -33,14 +37,20 @@ final class UnrepairedScan implements AutoCloseable {
     /** The size of the rows of the largest CQL request. */
     static final int MAX_PARTITION_BYTES = 32 << 20;
 
-    /** A partition above {@link #MAX_PARTITION_BYTES}, whose unrepaired atoms are those above hlcTimeBound. */
-    record LargePartition(PartitionKey key, long hlcTimeBound, boolean isDivisible, long watermark) {}
+    /**
+     * @param tableIds null for all tables
+     * @param stateLoader returns the watermarks by keyspace id, on the shard's loop
+     */
+    record Selection(@Nullable List<Integer> tableIds, Supplier<Map<Integer, StoredWatermarks>> stateLoader) {}
 
-    /** @param droppedKeys the partitions of dropped or truncated tables */
+    /**
+     * @param droppedKeys the partitions of dropped or truncated tables
+     * @param largePartitions those above {@link #MAX_PARTITION_BYTES}
+     */
     record Batch(
             List<UnrepairedRows> partitions,
             List<PartitionKey> droppedKeys,
-            List<LargePartition> largePartitions,
+            List<UnrepairedPartition> largePartitions,
             boolean isLast) {}
 
     private final ClusterMetadata metadata;
@@ -56,6 +66,7 @@ final class UnrepairedScan implements AutoCloseable {
             StorageEngine storage,
             ClusterMetadata metadata,
             long diskId,
+            @Nullable List<Integer> tableIds,
             Map<Integer, StoredWatermarks> states,
             BitSet ranges) {
         this.metadata = metadata;
@@ -76,13 +87,13 @@ final class UnrepairedScan implements AutoCloseable {
                             .toArray());
         });
         long minBound = findMinimum(List.copyOf(boundsByKeyspaceId.values()));
-        scanner = storage.openScanner(new ScanRequest(null, ranges, minBound, null));
+        scanner = storage.openScanner(new ScanRequest(tableIds, ranges, minBound, null));
     }
 
     Batch readBatch() throws StorageException {
         var partitions = new ArrayList<UnrepairedRows>();
         var droppedKeys = new ArrayList<PartitionKey>();
-        var largePartitions = new ArrayList<LargePartition>();
+        var largePartitions = new ArrayList<UnrepairedPartition>();
         long batchBytes = 0;
         for (int count = 0; !BulkWriter.isBatchFull(count, batchBytes); count++) {
             if (!scanner.nextPartition()) {
@@ -102,10 +113,15 @@ final class UnrepairedScan implements AutoCloseable {
             }
             if (table == null) {
                 droppedKeys.add(key);
-            } else if (rows.length > MAX_PARTITION_BYTES) {
-                largePartitions.add(new LargePartition(key, bound, !table.hasCounters(), findWatermark(table, key)));
+                continue;
+            }
+            long watermark = requireNonNull(states.get(table.keyspaceId()))
+                    .watermarks()[Tokens.getRange(key.token(), metadata.getRangeCount())];
+            var partition = new UnrepairedPartition(key, table, bound, watermark);
+            if (rows.length > MAX_PARTITION_BYTES) {
+                largePartitions.add(partition);
             } else {
-                partitions.add(new UnrepairedRows(key, rows, !table.hasCounters(), findWatermark(table, key)));
+                partitions.add(new UnrepairedRows(partition, rows, bound == ScanRequest.ALL_HLC_TIMES));
                 batchBytes += rows.length + key.bytes().length;
             }
         }
@@ -115,14 +131,6 @@ final class UnrepairedScan implements AutoCloseable {
     @Override
     public void close() {
         scanner.close();
-    }
-
-    /** A scan above a bound can return an atom that a tombstone below it covers. */
-    private long findWatermark(TableMetadata table, PartitionKey key) {
-        StoredWatermarks state = states.get(table.keyspaceId());
-        return state == null || findBound(table, key) != ScanRequest.ALL_HLC_TIMES
-                ? UnrepairedRows.NO_WATERMARK
-                : state.watermarks()[Tokens.getRange(key.token(), metadata.getRangeCount())];
     }
 
     private long findBound(TableMetadata table, PartitionKey key) {

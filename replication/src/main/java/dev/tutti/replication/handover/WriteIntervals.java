@@ -1,5 +1,6 @@
 package dev.tutti.replication.handover;
 
+import dev.tutti.core.data.HlcTimes;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -33,11 +34,18 @@ final class WriteIntervals {
     /** The highest timestamp of the writes that were discarded to keep maxWriteCount. */
     private long discardedTimestamp = NO_CUT;
 
+    private long minTimestamp = Long.MAX_VALUE;
+    private long maxMixedTimestamp = NO_CUT;
+
     WriteIntervals(int maxWriteCount) {
         this.maxWriteCount = maxWriteCount;
     }
 
     void addAtom(long hlcTime, long timestamp, long byteCount) {
+        minTimestamp = Math.min(minTimestamp, timestamp);
+        if (HlcTimes.isMixedWrite(hlcTime)) {
+            maxMixedTimestamp = Math.max(maxMixedTimestamp, timestamp);
+        }
         Interval interval = intervalsByHlcTime.get(hlcTime);
         if (interval == null) {
             if (timestamp <= discardedTimestamp) {
@@ -51,6 +59,18 @@ final class WriteIntervals {
             discardedTimestamp = sortIntervals().get(maxWriteCount / 2).maxTimestamp;
             intervalsByHlcTime.values().removeIf(kept -> kept.maxTimestamp <= discardedTimestamp);
         }
+    }
+
+    long getMinTimestamp() {
+        return minTimestamp;
+    }
+
+    /**
+     * Returns the highest timestamp of a write with mixed timestamps, or {@link #NO_CUT}. Any older write may have superseded
+     * one of its atoms, so a lower cut can divide it.
+     */
+    long getMaxMixedTimestamp() {
+        return maxMixedTimestamp;
     }
 
     /**

@@ -10,8 +10,11 @@ import dev.tutti.core.data.PartitionKey;
  *
  * @param plannedEpoch the epoch of the schema and roles by which it was compiled and authorized
  * @param body what the handler of kind decodes
+ * @param needsCommonReplica whether all coordinators should choose the same replica. Otherwise each prefers its own, unless
+ *     the partition is busy. It is not sent
  */
-public record ForwardedStatement(Kind kind, PartitionKey key, long plannedEpoch, byte[] body) {
+public record ForwardedStatement(
+        Kind kind, PartitionKey key, long plannedEpoch, byte[] body, boolean needsCommonReplica) {
     /** The ordinal is the wire code, so constants are only appended. */
     public enum Kind {
         CONDITIONAL_UPDATE,
@@ -21,14 +24,13 @@ public record ForwardedStatement(Kind kind, PartitionKey key, long plannedEpoch,
         public boolean isWrite() {
             return this != SERIAL_READ;
         }
-
-        /** Returns whether all coordinators should choose the same replica. Otherwise each prefers its own, unless the partition is busy. */
-        public boolean needsCommonReplica() {
-            return this != COUNTER_UPDATE;
-        }
     }
 
     private static final Kind[] KINDS = Kind.values();
+
+    public ForwardedStatement(Kind kind, PartitionKey key, long plannedEpoch, byte[] body) {
+        this(kind, key, plannedEpoch, body, true);
+    }
 
     public void writeTo(ByteWriter output) {
         key.writeTo(output.writeByte(kind.ordinal()));

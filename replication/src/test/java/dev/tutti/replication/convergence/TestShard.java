@@ -32,6 +32,7 @@ import dev.tutti.replication.convergence.purge.PurgeRules;
 import dev.tutti.replication.convergence.recovery.DiskMarkerChecks;
 import dev.tutti.replication.convergence.recovery.NodeDisk;
 import dev.tutti.replication.convergence.recovery.ReplicaEligibility;
+import dev.tutti.replication.convergence.recovery.RestoredWrites;
 import dev.tutti.replication.convergence.recovery.RollbackDetector;
 import dev.tutti.replication.convergence.round.ClosedTimestampPublisher;
 import dev.tutti.replication.convergence.round.ResponderContext;
@@ -85,6 +86,7 @@ public final class TestShard {
     private final Simulation simulation;
     private final StateStore store;
     private final RollbackDetector rollbacks;
+    public final RestoredWrites restoredWrites;
     private final RoundRunner rounds;
     private ClusterMetadata metadata = createMetadata();
 
@@ -115,11 +117,14 @@ public final class TestShard {
         store = new StateStore(storage);
         table = new ReplicaTable(context, 1);
         var markerChecks = new DiskMarkerChecks(context.cluster(), loop.getClock(), SETTINGS, 1);
+        restoredWrites =
+                new RestoredWrites(context, table, store, (_, _, _) -> CompletableFuture.completedFuture(null));
         rollbacks = new RollbackDetector(
                 context,
                 table,
                 store,
-                new NodeDisk(DiskMarker.createVolatile(), 0, markerChecks, new NoVoter(), trustsTimedProofs));
+                new NodeDisk(DiskMarker.createVolatile(), 0, markerChecks, new NoVoter(), trustsTimedProofs),
+                restoredWrites);
         eligibility = new ReplicaEligibility(table, rollbacks);
         purgeRules = new PurgeRules(context, table);
         closedTimestampPublisher = new ClosedTimestampPublisher(context, table, store, purgeRules);

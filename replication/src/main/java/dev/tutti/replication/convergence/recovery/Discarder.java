@@ -49,6 +49,7 @@ public final class Discarder {
     private final ReplicaTable table;
     private final StateStore store;
     private final ClosedTimestampPublisher closedTimestampPublisher;
+    private final RestoredWrites restoredWrites;
     private final Runnable progressListener;
     private final SourceVerifier sourceVerifier;
     private final Set<RangeReplica> candidates = new LinkedHashSet<>();
@@ -69,11 +70,13 @@ public final class Discarder {
             ReplicaTable table,
             StateStore store,
             ClosedTimestampPublisher closedTimestampPublisher,
+            RestoredWrites restoredWrites,
             Runnable progressListener) {
         this.context = context;
         this.table = table;
         this.store = store;
         this.closedTimestampPublisher = closedTimestampPublisher;
+        this.restoredWrites = restoredWrites;
         this.progressListener = progressListener;
         sourceVerifier = new SourceVerifier(context, table, progressListener);
         nextCleanupNanos = context.getNowNanos();
@@ -99,6 +102,9 @@ public final class Discarder {
         Set<KeyspaceReplicas> keyspaces = table.getKeyspaces().stream()
                 .filter(keyspace -> mayHaveAnyTable(keyspace, damage.tableIds()))
                 .collect(Collectors.toSet());
+        // What remains of a damaged range may be a part of a write.
+        restoredWrites.releaseRanges((keyspaceId, range) ->
+                keyspaces.contains(table.getKeyspace(keyspaceId)) && (damage.isStateLost() || ranges.get(range)));
         table.startRebuild(
                 replica -> keyspaces.contains(replica.keyspace) && (damage.isStateLost() || ranges.get(replica.range)),
                 "the disk is damaged: " + damage.description());
@@ -192,6 +198,7 @@ public final class Discarder {
 
     /** Starts one discard unless one is running. It costs a flush, so it takes all offered replicas that it can. */
     public void startNextDiscard() {
+        restoredWrites.startNextHandover();
         if (isRunning) {
             return;
         }
@@ -296,7 +303,8 @@ public final class Discarder {
                 && closedTimestampPublisher.acceptPeerClosedTimestamp(replica.getDiscardBound())
                 && ReadinessRules.listSnapshotSources(replica).stream()
                         .anyMatch(link -> closedTimestampPublisher.acceptPeerClosedTimestamp(
-                                link.peer.getReportedClosedTimestamp()));
+                                link.peer.getReportedClosedTimestamp()))
+                && restoredWrites.requestDiscard(replica.keyspace.keyspaceId, replica.range);
     }
 
     private void discardOldAtoms(KeyspaceReplicas keyspace, List<RangeReplica> offered) {
@@ -338,6 +346,7 @@ public final class Discarder {
                 + CLEANUP_INTERVAL_TICKS * context.settings().getTickNanos();
         keyspace.obsoleteRanges.stream()
                 .filter(range -> keyspace.getImports(range).isEmpty())
+                .filter(range -> restoredWrites.requestDiscard(keyspace.keyspaceId, range))
                 .forEach(keyspace.discardingRanges::set);
         runDiscard(keyspace, keyspace.discardingRanges, Long.MAX_VALUE, isDiscarded -> {
             if (isDiscarded) {

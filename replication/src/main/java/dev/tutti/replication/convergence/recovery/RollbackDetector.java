@@ -6,12 +6,14 @@ import dev.tutti.replication.convergence.recovery.NodeDisk.MarkerVerdict;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
 import dev.tutti.replication.convergence.state.ObservedLogPosition;
 import dev.tutti.replication.convergence.state.PeerShard;
+import dev.tutti.replication.convergence.state.RangeReplica;
 import dev.tutti.replication.convergence.state.ReplicaState;
 import dev.tutti.replication.convergence.state.ReplicaState.Phase;
 import dev.tutti.replication.convergence.state.ReplicaTable;
 import dev.tutti.replication.convergence.state.ReshardedState;
 import dev.tutti.replication.convergence.state.StateStore;
 import dev.tutti.storage.StorageHealth;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -32,6 +34,7 @@ public final class RollbackDetector {
     private final ReplicaTable table;
     private final StateStore store;
     private final NodeDisk disk;
+    private final RestoredWrites restoredWrites;
     /** As the last start left it. */
     private final BootHistory recoveredHistory;
 
@@ -50,11 +53,17 @@ public final class RollbackDetector {
     private boolean isMarked;
     private boolean isUnconfirmedCopy;
 
-    public RollbackDetector(ConvergenceContext context, ReplicaTable table, StateStore store, NodeDisk disk) {
+    public RollbackDetector(
+            ConvergenceContext context,
+            ReplicaTable table,
+            StateStore store,
+            NodeDisk disk,
+            RestoredWrites restoredWrites) {
         this.context = context;
         this.table = table;
         this.store = store;
         this.disk = disk;
+        this.restoredWrites = restoredWrites;
         recoveredHistory = store.loadRecord(BOOTS).orElse(BootHistory.EMPTY);
         bootId = context.getRandom().nextLong();
         lacksEpochProof = !context.cluster().isNewDisk();
@@ -182,7 +191,17 @@ public final class RollbackDetector {
                 .thenRun(() -> {});
     }
 
+    /** Call it before a rollback starts the rebuild of replicas. It selects those that may have served since the rollback. */
+    public void retainRestoredWrites(Collection<RangeReplica> replicas) {
+        boolean hasMarkedStart = history.hasMarkedStartSince(recoveredHistory.confirmedBootNumber());
+        restoredWrites.retainWrites(replicas.stream()
+                .filter(replica -> replica.getPhase() == Phase.WHOLE
+                        && (hasMarkedStart || replica.getState() != ReplicaState.UNCONFIRMED))
+                .toList());
+    }
+
     CompletableFuture<Void> startRebuild(String cause) {
+        retainRestoredWrites(table.getReplicas());
         table.startRebuild(replica -> replica.getPhase() != Phase.REBUILDING, cause);
         table.setEpochUnconfirmed(true);
         hasUnconfirmedRollback = true;

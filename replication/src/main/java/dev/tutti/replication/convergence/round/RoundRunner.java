@@ -176,6 +176,7 @@ public final class RoundRunner {
         var round = new Round(context, table, peer, generation, response);
         Set<RangeReplica> overtaken = round.findOvertakenReplicas();
         if (!overtaken.isEmpty()) {
+            rollbacks.retainRestoredWrites(overtaken);
             table.startRebuild(overtaken::contains, "the watermark of " + peer.endpoint + " is ahead of this disk");
             return store.saveReplicas(table);
         }

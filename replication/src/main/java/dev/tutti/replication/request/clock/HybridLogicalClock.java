@@ -2,6 +2,7 @@ package dev.tutti.replication.request.clock;
 
 import dev.tutti.cluster.time.ClusterClock;
 import dev.tutti.cluster.time.RequestTime;
+import dev.tutti.core.data.HlcTimes;
 
 /**
  * A coordinator's hybrid clock. HLC times follow the cluster clock, raised past replicas' closed timestamps, and
@@ -20,7 +21,7 @@ public final class HybridLogicalClock {
     }
 
     public long generateHlcTime() {
-        lastHlcTime = computeNext(lastHlcTime, clusterClock.getMicros());
+        lastHlcTime = HlcTimes.roundUpToUniformWrite(computeNext(lastHlcTime, clusterClock.getMicros()));
         return lastHlcTime;
     }
 

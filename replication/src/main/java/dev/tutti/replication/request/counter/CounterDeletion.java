@@ -17,8 +17,17 @@ import org.jspecify.annotations.Nullable;
  * is too low to cover the stored cells. It does no I/O.
  */
 final class CounterDeletion {
-    /** The most time between the speculative attempts of a driver that gives each attempt a timestamp of its own. */
-    private static final long MAX_ATTEMPT_INTERVAL_MICROS = TimeUnit.SECONDS.toMicros(1);
+    /**
+     * The time from the write of a delete until its client has the response. A driver that gives each attempt a timestamp of
+     * its own starts none after that. A busy counter cannot be deleted again for this long.
+     */
+    private static final long MAX_RESPONSE_DELAY_MICROS = TimeUnit.SECONDS.toMicros(1);
+
+    /** Above the request timeout of every driver, plus the default of cql.max_timestamp_lag. */
+    private static final long MAX_SPECULATION_MICROS = TimeUnit.SECONDS.toMicros(30);
+
+    /** Only a cluster that ignores its clients' clocks accepts an older default timestamp, which then orders nothing. */
+    private static final long MAX_REQUEST_AGE_MICROS = TimeUnit.HOURS.toMicros(1);
 
     /** The default of cql.max_timestamp_lag, with room for the clock offset and a request's timeout. */
     private static final long MAX_DEFAULT_LAG_MICROS = TimeUnit.SECONDS.toMicros(20);
@@ -29,6 +38,7 @@ final class CounterDeletion {
     // The extremes of the stored cells that the tombstones select.
     private long maxCellTimestamp = Long.MIN_VALUE;
     private long maxUpdateMicros = Long.MIN_VALUE;
+    private long minFirstUpdateMicros = Long.MAX_VALUE;
 
     /** The latest of the stored tombstones that overlap the update's. */
     private long maxTombstone = Atoms.NO_DELETION;
@@ -39,9 +49,17 @@ final class CounterDeletion {
     /** The least timestamp of the stored tombstones that have the scope of one of the update's, if each has one. */
     private long previousTimestamp = Atoms.NO_DELETION;
 
+    /** The wall time at which those tombstones were last written. */
+    private long previousWriteMicros = Long.MIN_VALUE;
+
     CounterDeletion(byte[] updateRows, long requestTimestamp) {
         this.updateRows = updateRows;
         this.requestTimestamp = requestTimestamp;
+    }
+
+    /** Returns whether a further attempt of the delete at deletionTimestamp may still arrive at timestamp. */
+    static boolean mayHaveSpeculativeAttempt(long deletionTimestamp, long timestamp) {
+        return deletionTimestamp != Atoms.NO_DELETION && timestamp < deletionTimestamp + MAX_SPECULATION_MICROS;
     }
 
     /** Records the cells and tombstones of storedRows that the update's tombstones select. */
@@ -80,11 +98,17 @@ final class CounterDeletion {
         } else if (atom.hasPath()) {
             maxCellTimestamp = Math.max(maxCellTimestamp, atom.timestamp());
             maxUpdateMicros = Math.max(maxUpdateMicros, CounterCells.getUpdateMicros(atom));
+            minFirstUpdateMicros = Math.min(minFirstUpdateMicros, CounterCells.getFirstUpdateMicros(atom));
         }
     }
 
-    /** Records the earlier attempts of the delete. storedRows has all tombstones that have the key of one in the update. */
-    void addTombstones(byte[] storedRows) {
+    /**
+     * Records the earlier attempts of the delete.
+     *
+     * @param storedRows has all tombstones that have the key of one in the update
+     * @param clockLagMicros the wall time minus the cluster clock's
+     */
+    void addTombstones(byte[] storedRows, long clockLagMicros) {
         previousTimestamp = Long.MAX_VALUE;
         coveredTimestamp = Long.MAX_VALUE;
         var tombstones = new PartitionTombstones();
@@ -105,7 +129,11 @@ final class CounterDeletion {
                     isStored ? findTombstone(row, Atoms.ROW_TOMBSTONE_COLUMN) : Atoms.NO_DELETION);
             for (atom.reset(updateRow); atom.next(); ) {
                 if (atom.isTombstone()) {
-                    long equalTombstone = isStored ? findTombstone(row, atom.columnId()) : Atoms.NO_DELETION;
+                    AtomCursor equalAtom = isStored ? seekTombstone(row, atom.columnId()) : null;
+                    long equalTombstone = equalAtom == null ? Atoms.NO_DELETION : equalAtom.timestamp();
+                    if (equalAtom != null) {
+                        previousWriteMicros = Math.max(previousWriteMicros, equalAtom.hlcTime() + clockLagMicros);
+                    }
                     previousTimestamp = Math.min(previousTimestamp, equalTombstone);
                     coveredTimestamp = Math.min(coveredTimestamp, Math.max(equalTombstone, enclosingTombstone));
                 }
@@ -116,12 +144,22 @@ final class CounterDeletion {
     /**
      * Returns the timestamp of the tombstones. It exceeds the request's only where no repetition could succeed otherwise:
      * for a cell from a time when all clocks were ahead, and for a client that lags by more than cells are backdated.
+     * It is that of an equal delete if the request may be a speculative attempt of that, and finds nothing more to remove.
      *
      * @param minTimestamp the least timestamp that can still be sent within the write window
      */
     long chooseTimestamp(long wallMicros, long minTimestamp, CounterPolicy policy) {
         if (GracePolicy.isInFuture(maxCellTimestamp, Math.max(wallMicros, requestTimestamp))) {
             return maxCellTimestamp;
+        }
+        if (repeatsPreviousDelete() && previousTimestamp >= minTimestamp) {
+            return previousTimestamp;
+        }
+        if (requestTimestamp < wallMicros - MAX_REQUEST_AGE_MICROS) {
+            // The tombstone of a fold is older than the write window.
+            return maxTombstone >= wallMicros - policy.writeWindowMicros()
+                    ? chooseLateTimestamp(minTimestamp)
+                    : wallMicros;
         }
         // The rest of the backdating is for the cells that are opened while the tombstones are in flight.
         long maxLagMicros = policy.getBackdatingMicros() * 4 / 5;
@@ -132,10 +170,23 @@ final class CounterDeletion {
         // That tombstone may be an earlier attempt of this request, or have superseded one.
         boolean mayBeLateAttempt = maxTombstone >= requestTimestamp;
         if (mayBeLateAttempt) {
-            return maxCellTimestamp > requestTimestamp ? requestTimestamp : Math.max(requestTimestamp, minTimestamp);
+            return chooseLateTimestamp(minTimestamp);
         }
         // Whole multiples give concurrent attempts the same timestamp, unless the lag passes one between them.
         return requestTimestamp + lagMicros / maxLagMicros * maxLagMicros;
+    }
+
+    /** Returns whether the request began before an equal delete was written, which has left no cell. */
+    private boolean repeatsPreviousDelete() {
+        return previousTimestamp < requestTimestamp
+                && requestTimestamp <= previousWriteMicros
+                && mayHaveSpeculativeAttempt(previousTimestamp, requestTimestamp)
+                && Math.max(maxCellTimestamp, maxTombstone) <= previousTimestamp;
+    }
+
+    /** Returns a timestamp that is refused if a selected cell is above the request's, and that covers no future cell. */
+    private long chooseLateTimestamp(long minTimestamp) {
+        return maxCellTimestamp > requestTimestamp ? requestTimestamp : Math.max(requestTimestamp, minTimestamp);
     }
 
     /** Returns why tombstones at timestamp must not be written, or null. */
@@ -155,8 +206,10 @@ final class CounterDeletion {
                 && !GracePolicy.isInFuture(maxTombstone, Math.max(wallMicros, requestTimestamp))) {
             return createRefusal("is not above that of a delete of some of its counters, " + maxTombstone);
         }
-        boolean mayBeSpeculative =
-                previousTimestamp < timestamp && previousTimestamp > timestamp - MAX_ATTEMPT_INTERVAL_MICROS;
+        boolean mayBeSpeculative = previousTimestamp != Atoms.NO_DELETION
+                && previousTimestamp < timestamp
+                && (timestamp < Math.max(previousTimestamp, previousWriteMicros) + MAX_RESPONSE_DELAY_MICROS
+                        || timestamp < minFirstUpdateMicros);
         return mayBeSpeculative && maxUpdateMicros > timestamp
                 ? createRefusal("is between those of an equal delete and of an increment, " + maxUpdateMicros)
                 : null;
@@ -182,11 +235,16 @@ final class CounterDeletion {
 
     /** Returns the timestamp of the current row's tombstone of columnId, or {@link Atoms#NO_DELETION}. */
     private static long findTombstone(RowCursor row, int columnId) {
+        AtomCursor tombstone = seekTombstone(row, columnId);
+        return tombstone == null ? Atoms.NO_DELETION : tombstone.timestamp();
+    }
+
+    private static @Nullable AtomCursor seekTombstone(RowCursor row, int columnId) {
         for (AtomCursor atom = new AtomCursor().reset(row); atom.next() && atom.columnId() <= columnId; ) {
             if (atom.columnId() == columnId) {
-                return atom.isTombstone() ? atom.timestamp() : Atoms.NO_DELETION;
+                return atom.isTombstone() ? atom : null;
             }
         }
-        return Atoms.NO_DELETION;
+        return null;
     }
 }

@@ -31,7 +31,6 @@ import dev.tutti.storage.ReadCallback;
 import dev.tutti.storage.StorageException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,9 +57,6 @@ final class CounterRound implements RequestCallback<WriteAcknowledgement>, Repli
 
     /** A round holds the results of two replicas, and their merge. */
     private static final int HELD_RESULT_COUNT = 3;
-
-    /** Only a cluster that ignores its clients' clocks accepts an older default timestamp, which then orders nothing. */
-    private static final long MAX_REQUEST_AGE_MICROS = TimeUnit.HOURS.toMicros(1);
 
     private final CounterWriter writer;
     private final ShardContext shard;
@@ -179,8 +175,7 @@ final class CounterRound implements RequestCallback<WriteAcknowledgement>, Repli
         for (int index = 0; index < updates.size(); index++) {
             timestamp = Math.max(timestamp, updates.get(index).summary().timestamp());
         }
-        long wallMicros = shard.getWallMicros();
-        return timestamp < wallMicros - MAX_REQUEST_AGE_MICROS ? wallMicros : timestamp;
+        return timestamp;
     }
 
     private void readReplicas() {
@@ -348,7 +343,7 @@ final class CounterRound implements RequestCallback<WriteAcknowledgement>, Repli
         long deletionTimestamp = Atoms.NO_DELETION;
         if (deletion != null) {
             deletion.addCells(storedRows);
-            deletion.addTombstones(storedRows);
+            deletion.addTombstones(storedRows, time.wallMicros() - clockMicros);
             long minDeletionTimestamp = Math.max(minHlcDeadline - windowMicros, minTimestamp);
             deletionTimestamp = deletion.chooseTimestamp(time.wallMicros(), minDeletionTimestamp, writer.policy);
             RequestFailure refusal =

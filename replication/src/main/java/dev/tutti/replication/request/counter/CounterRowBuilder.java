@@ -139,6 +139,7 @@ public final class CounterRowBuilder {
         long timestamp = Long.MIN_VALUE;
         long updateMicros = 0;
         long sum = 0;
+        long firstUpdateMicros = CounterCells.NO_FIRST_UPDATE;
         int oldCellCount = 0;
         long oldUpdateMicros = 0;
         long oldSum = 0;
@@ -157,17 +158,27 @@ public final class CounterRowBuilder {
                 timestamp = storedAtom.timestamp();
                 updateMicros = CounterCells.getUpdateMicros(storedAtom);
                 sum = CounterCells.getSum(storedAtom);
+                firstUpdateMicros = CounterCells.getFirstUpdateMicros(storedAtom);
             }
         }
         if (oldCellCount > 1) {
             foldedCellCount += oldCellCount;
             output.writeTombstone(columnId, null, parameters.foldTimestamp() - 1);
             CounterCells.writeCell(
-                    output, columnId, CounterCells.FOLD_WRITER_ID, parameters.foldTimestamp(), oldUpdateMicros, oldSum);
+                    output,
+                    columnId,
+                    CounterCells.FOLD_WRITER_ID,
+                    parameters.foldTimestamp(),
+                    oldUpdateMicros,
+                    oldSum,
+                    CounterCells.NO_FIRST_UPDATE);
         }
         if (timestamp == Long.MIN_VALUE) {
             openedCellCount++;
             timestamp = Math.max(parameters.openTimestamp(), deletionTimestamp + 1);
+            if (CounterDeletion.mayHaveSpeculativeAttempt(deletionTimestamp, updateAtom.timestamp())) {
+                firstUpdateMicros = updateAtom.timestamp();
+            }
         }
         CounterCells.writeCell(
                 output,
@@ -175,7 +186,8 @@ public final class CounterRowBuilder {
                 parameters.writerId(),
                 timestamp,
                 Math.max(updateAtom.timestamp(), updateMicros + 1),
-                sum + CounterUpdate.getDelta(updateAtom));
+                sum + CounterUpdate.getDelta(updateAtom),
+                firstUpdateMicros);
         return timestamp;
     }
 }

@@ -32,12 +32,13 @@ public record CounterUpdate(ConsistencyLevel consistency, byte[] rows) {
         return new Adder().sumRowLists(rowLists);
     }
 
+    /** The deletes of a partition go to one writer, so that each reads the tombstones of those before it. */
     public ForwardedStatement toStatement(PartitionKey key, long plannedEpoch) {
         byte[] body = new ByteWriter(1 + rows.length)
                 .writeByte(consistency.ordinal())
                 .writeBytes(rows)
                 .array();
-        return new ForwardedStatement(ForwardedStatement.Kind.COUNTER_UPDATE, key, plannedEpoch, body);
+        return new ForwardedStatement(ForwardedStatement.Kind.COUNTER_UPDATE, key, plannedEpoch, body, hasDeletion());
     }
 
     public static CounterUpdate decodeBody(byte[] body) {

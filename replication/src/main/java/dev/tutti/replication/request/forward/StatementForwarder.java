@@ -204,7 +204,7 @@ public final class StatementForwarder {
             }
             long remainingBusyNanos = busyEndNanosBySlot[partitionSlot] - startNanos;
             boolean isBusy = remainingBusyNanos > 0 && remainingBusyNanos <= BUSY_PERIOD_NANOS;
-            prefersLocalReplica = !isBusy && !statement.kind().needsCommonReplica();
+            prefersLocalReplica = !isBusy && !statement.needsCommonReplica();
         }
 
         void dispatch() {

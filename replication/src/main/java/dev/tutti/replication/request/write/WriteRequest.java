@@ -73,11 +73,11 @@ sealed class WriteRequest extends CoordinatedRequest<WriteAcknowledgement>
         // Storage and hints may still hold the rows of an earlier attempt.
         Mutation timedMutation =
                 wasSent ? new Mutation(mutation.key(), mutation.rows().clone()) : mutation;
-        Mutation.Times times = getCheckedTimes(timedMutation.assignHlcTime(hlcTime));
-        if (table.gracePolicy().isBackdated(times.minTimestamp(), hlcTime) && !isReplay()) {
+        Mutation.Times times = getCheckedTimes(timedMutation.assignMarkedHlcTime(hlcTime));
+        if (table.gracePolicy().isBackdated(times.minTimestamp(), times.maxHlcTime()) && !isReplay()) {
             return new RequestFailure.Invalid(
                     "timestamp " + times.minTimestamp() + " is older than the grace period of table " + table.name()
-                            + ". " + table.gracePolicy().explainRefusal(hlcTime));
+                            + ". " + table.gracePolicy().explainRefusal(times.maxHlcTime()));
         }
         return sendMutation(route, timedMutation, times, aliveMask, nowNanos);
     }

@@ -45,6 +45,7 @@ class PullTest {
                         receiver.table,
                         receiver.pullFactory.store(),
                         receiver.closedTimestampPublisher,
+                        receiver.restoredWrites,
                         () -> {}),
                 () -> completion.complete(true));
         // Otherwise the receiver counts as having been away, and lets the source pull first.

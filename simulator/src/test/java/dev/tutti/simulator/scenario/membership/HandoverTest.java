@@ -363,7 +363,6 @@ class HandoverTest extends HandoverScenario {
     }
 
     @Test
-    @ExpectedFailure("write partly visible")
     void handsOverNoPartOfBatchWhoseBackdatedCellWasSuperseded() {
         formCluster(Layouts.createFixedLayout(4, 3, 30));
         cutOffNode();
@@ -378,6 +377,64 @@ class HandoverTest extends HandoverScenario {
         healAndAwaitExit();
 
         assertThat(scenario.readAtAll(key)).isNotEqualTo(List.of(3));
+    }
+
+    /** The older write arrives last, and the plain write above the batch depends on neither. */
+    @Test
+    void handsOverOnlyWritesAboveBatchWhoseBackdatedCellIsSupersededLater() {
+        formCluster(Layouts.createFixedLayout(4, 3, 30));
+        cutOffNode();
+        excludeNode(false);
+        Atom backdatedValue = scenario.createValue(0, 1);
+        scenario.simulation.runFor(Duration.ofMillis(1));
+        Atom supersedingValue = scenario.createValue(0, 2);
+        scenario.simulation.runFor(Duration.ofSeconds(25));
+        writeThroughNode(backdatedValue, scenario.createValue(1, 3));
+        writeThroughNode(supersedingValue);
+        writeThroughNode(scenario.createValue(2, 4));
+        scenario.simulation.runFor(Duration.ofSeconds(6));
+
+        assertThat(healAndAwaitExit().getResult()).isEqualTo(Result.PARTIAL);
+        assertThat(scenario.readAtAll(key)).containsExactly(4);
+    }
+
+    /** Both writes are older than the grace period at the handover. The node has had the delete of the second for longer. */
+    @Test
+    void handsOverBackdatedWritesOfNodeThatWasCutOffForLessThanTheGracePeriod() {
+        formCluster(Layouts.createFixedLayout(4, 3, 120));
+        Atom backdatedValue = scenario.createValue(0, 1);
+        Atom deletedValue = scenario.createValue(1, 2);
+        scenario.simulation.runFor(Duration.ofMillis(1));
+        scenario.writeToAll(key, scenario.createDelete(1));
+        scenario.simulation.runFor(Duration.ofSeconds(100));
+        scenario.flush(node);
+        cutOffNode();
+        writeThroughNode(backdatedValue);
+        writeThroughNode(deletedValue);
+        excludeNode(false);
+        scenario.simulation.runFor(Duration.ofSeconds(30));
+        // A compaction of the node would apply the tombstone itself.
+        scenario.cluster.waitUntilNone(() -> {
+            listReplicas().forEach(scenario::compact);
+            return scenario.inspectReplicas().findGarbage();
+        });
+
+        assertThat(healAndAwaitExit().getResult()).isEqualTo(Result.COMPLETE);
+        assertThat(scenario.readAtAll(key)).containsExactly(1);
+    }
+
+    @Test
+    @ExpectedFailure("the acknowledged write")
+    void handsOverWriteOfNodeThatWasCutOffForLongerThanTheGracePeriod() {
+        formCluster(Layouts.createFixedLayout(4, 3, 30));
+        cutOffNode();
+        writeThroughNode(scenario.createValue(0, 1));
+        excludeNode(false);
+        scenario.simulation.runFor(Duration.ofSeconds(31));
+
+        healAndAwaitExit();
+
+        assertThat(scenario.readAtAll(key)).as("the acknowledged write").containsExactly(1);
     }
 
     private void changeFactor(int factor) {

@@ -102,15 +102,24 @@ class CounterAtomicityTest extends CounterScenario {
     void keepsStatementWholeBesideDeleteOfPartitionBelowEarlierDelete(String earlierDelete) {
         deleteWithFastClock(earlierDelete);
 
-        incrementBesideDeleteOfPartition(() -> {});
+        incrementBesideDeleteOfPartition(third, () -> {});
+
+        assertThat(readReplica(first, "n, total")).isIn(List.of(), List.of(1, 1));
+    }
+
+    @Test
+    void keepsStatementWholeBesideOverlappingDeletesOfTwoCoordinators() {
+        incrementBesideDeleteOfPartition(second, () -> deleteWithFastClock("DELETE FROM music.plays" + ROW));
 
         assertThat(readReplica(first, "n, total")).isIn(List.of(), List.of(1, 1));
     }
 
     @Test
     @ExpectedFailure("the statement")
-    void keepsStatementWholeBesideTwoOverlappingDeletes() {
-        incrementBesideDeleteOfPartition(() -> deleteWithFastClock("DELETE FROM music.plays" + ROW));
+    void keepsStatementWholeBesideOverlappingDeletesOfTwoWriters() {
+        isForwardingBlocked = true;
+
+        incrementBesideDeleteOfPartition(third, () -> deleteWithFastClock("DELETE FROM music.plays" + ROW));
 
         assertThat(readReplica(first, "n, total")).as("the statement").isIn(List.of(), List.of(1, 1));
     }
@@ -121,16 +130,16 @@ class CounterAtomicityTest extends CounterScenario {
         assertThat(response.message()).isEmpty();
     }
 
-    /** Runs beforeIncrement and an increment of two rows after the reads of the delete, and before its write arrives. */
-    private void incrementBesideDeleteOfPartition(Runnable beforeIncrement) {
+    /** Runs beforeIncrement and an increment of two rows while the delete's coordinator is paused after its reads. */
+    private void incrementBesideDeleteOfPartition(SimulatedNode coordinator, Runnable beforeIncrement) {
         int readCount = answeredReadCount;
         CompletableFuture<CqlResponse> delete =
-                send(third, QUORUM, "DELETE FROM music.plays WHERE k = 1", scenario.getTimestamp());
+                send(coordinator, QUORUM, "DELETE FROM music.plays WHERE k = 1", scenario.getTimestamp());
         scenario.simulation.runUntil(() -> answeredReadCount >= readCount + 2);
-        third.getProcess().pause();
+        coordinator.getProcess().pause();
         beforeIncrement.run();
         execute(first, QUORUM, "UPDATE music.plays SET n += 1, total += 1" + ROW);
-        third.getProcess().resume();
+        coordinator.getProcess().resume();
         scenario.simulation.await(delete);
         scenario.converge();
     }

@@ -64,7 +64,6 @@ class CounterDeleteTest extends CounterScenario {
     }
 
     @Test
-    @ExpectedFailure("the later increment")
     void keepsIncrementsWhenSpeculativeAttemptIsOverOneSecondLater() {
         long timestamp = scenario.getTimestamp();
         CompletableFuture<CqlResponse> slowResponse = send(second, QUORUM, DELETE, timestamp);
@@ -81,18 +80,110 @@ class CounterDeleteTest extends CounterScenario {
     @Test
     void keepsIncrementsWhenAttemptIsPausedBetweenReadAndWrite() {
         increment(first, ALL, 1);
+        isForwardingBlocked = true;
         long timestamp = scenario.getTimestamp();
+
+        incrementInsideDelete(
+                timestamp,
+                () -> assertThat(awaitError(send(second, QUORUM, DELETE, timestamp)))
+                        .isEmpty());
+    }
+
+    @Test
+    void keepsIncrementsOfBusyCounterWhenFirstAttemptIsSlow() {
+        long timestamp = scenario.getTimestamp();
+        scenario.simulation.runFor(Duration.ofMillis(1_200));
+        assertThat(awaitError(send(second, QUORUM, DELETE, timestamp))).isEmpty();
+
+        repeatDeleteOfBusyCounter();
+    }
+
+    @Test
+    @ExpectedFailure("the later increment")
+    void keepsIncrementsOfBusyCounterWhenResponseIsOverOneSecondLate() {
+        assertThat(awaitError(send(second, QUORUM, DELETE, scenario.getTimestamp())))
+                .isEmpty();
+        scenario.simulation.runFor(Duration.ofMillis(1_200));
+
+        repeatDeleteOfBusyCounter();
+    }
+
+    /** The speculative attempt begins between two increments, and the client has its response before the second. */
+    private void repeatDeleteOfBusyCounter() {
+        increment(first, QUORUM, 1);
+        long speculativeTimestamp = scenario.getTimestamp();
+        scenario.simulation.runFor(Duration.ofMillis(1));
+        increment(first, QUORUM, 2);
+
+        var _ = awaitError(send(third, QUORUM, DELETE, speculativeTimestamp));
+
+        assertThat(readConverged()).as("the later increment").isIn(List.of(2), List.of(3));
+    }
+
+    @Test
+    void deletesBusyCounterAgainAfterOneSecond() {
+        assertThat(awaitError(send(second, QUORUM, DELETE, scenario.getTimestamp())))
+                .isEmpty();
+        increment(first, QUORUM, 1);
+        scenario.simulation.runFor(Duration.ofMillis(1_100));
+        long timestamp = scenario.getTimestamp();
+        scenario.simulation.runFor(Duration.ofMillis(1));
+        increment(second, QUORUM, 2);
+
+        assertThat(awaitError(send(second, QUORUM, DELETE, timestamp))).isEmpty();
+
+        assertThat(readConverged()).isIn(List.of(), List.of(2));
+    }
+
+    @Test
+    void keepsIncrementThatRacesWithSpeculativeAttempt() {
+        long timestamp = scenario.getTimestamp();
+        scenario.simulation.runFor(Duration.ofMillis(100));
+        long speculativeTimestamp = scenario.getTimestamp();
+        scenario.simulation.runFor(Duration.ofMillis(100));
+        assertThat(awaitError(send(second, QUORUM, DELETE, timestamp))).isEmpty();
+
+        incrementInsideDelete(speculativeTimestamp, () -> {});
+    }
+
+    @Test
+    @ExpectedFailure("the later increment")
+    void keepsIncrementThatRacesWithAttemptThatBeganBeforeTheResponse() {
+        assertThat(awaitError(send(second, QUORUM, DELETE, scenario.getTimestamp())))
+                .isEmpty();
+        scenario.simulation.runFor(Duration.ofMillis(100));
+
+        incrementInsideDelete(scenario.getTimestamp(), () -> {});
+    }
+
+    /** The raise is a multiple of 0.8 s, and the lag reaches the next multiple between the two attempts. */
+    @Test
+    @ExpectedFailure("the later increment")
+    void keepsIncrementsWhenTwoWritersRaiseAttemptsToDifferentTimestamps() {
+        admitSlowClients();
+        isForwardingBlocked = true;
+        execute(second, QUORUM, "DELETE FROM music.plays WHERE k = 1 AND c = 2");
+        long timestamp = scenario.getTimestamp() - SLOW_CLIENT_LAG_MICROS + 200_000;
+
+        incrementInsideDelete(timestamp, () -> {
+            assertThat(awaitError(send(second, QUORUM, DELETE, timestamp))).isEmpty();
+            scenario.simulation.runFor(Duration.ofMillis(200));
+        });
+    }
+
+    /** Runs beforeIncrement and an increment between the reads and the write of a delete. */
+    private void incrementInsideDelete(long timestamp, Runnable beforeIncrement) {
         int readCount = answeredReadCount;
         CompletableFuture<CqlResponse> pausedAttempt = send(third, QUORUM, DELETE, timestamp);
         scenario.simulation.runUntil(() -> answeredReadCount > readCount);
         third.getProcess().pause();
-        assertThat(awaitError(send(second, QUORUM, DELETE, timestamp))).isEmpty();
+        beforeIncrement.run();
         increment(first, QUORUM, 2);
 
         third.getProcess().resume();
 
         assertThat(awaitError(pausedAttempt)).isEmpty();
-        assertThat(readConverged()).containsExactly(2);
+        assertThat(readConverged()).as("the later increment").containsExactly(2);
     }
 
     @Test
@@ -162,7 +253,6 @@ class CounterDeleteTest extends CounterScenario {
     }
 
     @Test
-    @ExpectedFailure("the later increment")
     void keepsIncrementsWhenAdmittedAttemptIsOverOneHourOld() {
         admitSlowClients();
         long timestamp = scenario.getTimestamp() - 5 * SLOW_CLIENT_LAG_MICROS;
@@ -172,6 +262,30 @@ class CounterDeleteTest extends CounterScenario {
         var _ = awaitError(send(third, QUORUM, DELETE, timestamp));
 
         assertThat(readConverged()).as("the later increment").containsExactly(2);
+    }
+
+    @Test
+    void deletesAgainAfterWriteWindowForClientThatLagsByOverOneHour() {
+        deleteTwiceAcrossWriteWindow(1_000);
+
+        assertThat(readConverged()).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure("the later increment")
+    void keepsIncrementsWhenAttemptOverOneHourOldIsOneWriteWindowLate() {
+        deleteTwiceAcrossWriteWindow(0);
+
+        assertThat(readConverged()).as("the later increment").containsExactly(2);
+    }
+
+    private void deleteTwiceAcrossWriteWindow(long timestampStep) {
+        admitSlowClients();
+        long timestamp = scenario.getTimestamp() - 5 * SLOW_CLIENT_LAG_MICROS;
+        assertThat(awaitError(send(second, QUORUM, DELETE, timestamp))).isEmpty();
+        increment(first, QUORUM, 2);
+        passWriteWindow();
+        var _ = awaitError(send(third, QUORUM, DELETE, timestamp + timestampStep));
     }
 
     @Test

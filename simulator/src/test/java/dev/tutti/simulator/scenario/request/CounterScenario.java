@@ -27,10 +27,15 @@ abstract class CounterScenario {
     final FrontEnds frontEnds = new FrontEnds(scenario.cluster);
     final SimulatedNode first = scenario.getNode(0);
     final SimulatedNode second = scenario.getNode(1);
+
+    /** The common writer of the partition, to which the others forward its deletes. */
     final SimulatedNode third = scenario.getNode(2);
 
-    /** The nodes that get no reads and writes from others. Repair is paused while there is one. */
+    /** The nodes that get no reads, writes and deletes from others. Repair is paused while there is one. */
     List<SimulatedNode> bypassedNodes = List.of();
+
+    /** Whether each coordinator executes its deletes itself, since no other writer answers it. */
+    boolean isForwardingBlocked;
 
     boolean isRepairPaused;
     int sentWriteCount;
@@ -47,11 +52,13 @@ abstract class CounterScenario {
         scenario.simulation.getNetwork().setDropFilter(message -> {
             sentWriteCount += message.type() == MessageType.WRITE_REQUEST ? 1 : 0;
             answeredReadCount += message.type() == MessageType.READ_RESPONSE ? 1 : 0;
+            boolean isBypassed = bypassedNodes.stream()
+                    .anyMatch(node -> node.getAddress().equals(message.target().address()));
+            if (message.getRpcMethod().equals("forward.open")) {
+                return isBypassed || isForwardingBlocked;
+            }
             return switch (message.type()) {
-                case WRITE_REQUEST, READ_REQUEST ->
-                    bypassedNodes.stream()
-                            .anyMatch(node ->
-                                    node.getAddress().equals(message.target().address()));
+                case WRITE_REQUEST, READ_REQUEST -> isBypassed;
                 default ->
                     (isRepairPaused || !bypassedNodes.isEmpty())
                             && message.getRpcMethod().matches("(round|hints).*");

@@ -1,0 +1,53 @@
+package dev.tutti.replication.handover;
+
+import dev.tutti.cluster.ClusterService;
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.core.runtime.Rpc;
+import dev.tutti.replication.NodeSettings;
+import dev.tutti.replication.convergence.recovery.RestoredWrites;
+import dev.tutti.replication.convergence.state.StoredWatermarks;
+import dev.tutti.storage.StorageEngine;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The handover of a member whose disk was rolled back. It leaves counters out: after a rollback of its memory, a writer can
+ * have a later version of a cell that lacks acknowledged increments. Confined to the shard's event loop.
+ */
+public record RollbackHandover(
+        EventLoop loop, Rpc rpc, StorageEngine storage, ClusterService cluster, NodeSettings settings)
+        implements RestoredWrites.Sender {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RollbackHandover.class);
+
+    @Override
+    public CompletableFuture<Void> handOverRanges(int keyspaceId, long[] watermarks, BitSet ranges) {
+        ClusterMetadata metadata = cluster.getMetadata();
+        List<Integer> tableIds = metadata.getTables(keyspaceId).stream()
+                .filter(table -> !table.hasCounters())
+                .map(TableMetadata::id)
+                .toList();
+        if (tableIds.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        long diskId = metadata.requireNode(cluster.getLocalNodeId()).diskId();
+        var client = new HandoverClient(loop, rpc, metadata, diskId, settings);
+        var selection = new UnrepairedScan.Selection(
+                tableIds, () -> Map.of(keyspaceId, new StoredWatermarks(watermarks.clone(), new BitSet())));
+        var handover = new ShardHandover(loop, loop, storage, (BitSet) ranges.clone(), selection, client);
+        return ShardHandover.runUntilComplete(loop, client, List.of(handover)).thenRun(() -> {
+            List<String> retained = handover.getReport().listRetainedData();
+            if (!retained.isEmpty()) {
+                LOGGER.warn(
+                        "Shard {} of the rolled-back disk discards what it could not hand over: {}",
+                        rpc.getLocalEndpoint(),
+                        String.join("; ", retained));
+            }
+        });
+    }
+}

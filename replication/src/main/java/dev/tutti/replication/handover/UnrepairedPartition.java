@@ -1,0 +1,17 @@
+package dev.tutti.replication.handover;
+
+import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.core.data.PartitionKey;
+
+/**
+ * A partition with atoms to hand over.
+ *
+ * @param hlcTimeBound those atoms are the ones above it
+ * @param watermark the range's. The node has every delete up to it
+ */
+record UnrepairedPartition(PartitionKey key, TableMetadata table, long hlcTimeBound, long watermark) {
+    /** Returns false for counters, whose cells each contain parts of many writes. */
+    boolean isDivisible() {
+        return !table.hasCounters();
+    }
+}

@@ -1,0 +1,156 @@
+package dev.tutti.simulator.scenario.diskproof;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.cluster.metadata.ReplicaSet;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.Tokens;
+import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.simulator.Layouts;
+import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.simulator.model.Atom;
+import dev.tutti.simulator.model.Operation.Outcome;
+import dev.tutti.simulator.scenario.Scenario;
+import dev.tutti.simulator.statement.CqlClient;
+import dev.tutti.simulator.statement.FrontEnds;
+import dev.tutti.testkit.junit.ExpectedFailure;
+import dev.tutti.testkit.simulation.SimulatedDisk;
+import dev.tutti.testkit.simulation.SimulatedMachine;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A disk that was restored with its marker acknowledges writes, with HLC times below the watermark of its stopped peers. */
+class RestoredWritesTest {
+    private static final int LONG_GRACE_SECONDS = 3_600;
+    private static final Duration LOST_PERIOD = Duration.ofSeconds(30);
+
+    private Scenario scenario;
+    private SimulatedNode restored;
+    private PartitionKey key;
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void keepsWritesAndDeletesThatOnlyRestoredDiskHas(int replicationFactor) {
+        formCluster(replicationFactor, LONG_GRACE_SECONDS);
+        scenario.writeToAll(key, scenario.createValue(0, 1));
+        restoreWithMarkerAfter(() -> scenario.writeToAll(key, scenario.createValue(1, 2)));
+        writeAlone(scenario.createDelete(0), scenario.createValue(2, 3));
+
+        listPeers().forEach(SimulatedNode::start);
+
+        requireRebuildWith(2, 3);
+    }
+
+    @Test
+    void resumesHandoverAfterPowerLoss() {
+        formCluster(3, LONG_GRACE_SECONDS);
+        restoreWithMarkerAfter(() -> {});
+        writeAlone(scenario.createValue(0, 1));
+        scenario.simulation
+                .getNetwork()
+                .setDropFilter(message -> message.getRpcMethod().equals("handover.write"));
+        listPeers().forEach(SimulatedNode::start);
+        scenario.simulation.runFor(Duration.ofSeconds(10));
+
+        restored.getMachine().losePower();
+        scenario.simulation.getNetwork().setDropFilter(_ -> false);
+        restored.start();
+
+        requireRebuildWith(1);
+    }
+
+    /** The image has the first row above its watermark. */
+    @Test
+    void revivesNoRowWhoseDeleteIsPurged() {
+        formCluster(3, 15);
+        scenario.writeToAll(key, scenario.createValue(0, 1));
+        restoreWithMarkerAfter(() -> {
+            scenario.writeToAll(key, scenario.createDelete(0));
+            scenario.simulation.runFor(Duration.ofSeconds(15));
+            scenario.purge();
+        });
+        writeAlone(scenario.createValue(1, 2));
+
+        listPeers().forEach(SimulatedNode::start);
+
+        requireRebuildWith(2);
+    }
+
+    @Test
+    @ExpectedFailure("the acknowledged increment")
+    void keepsIncrementsThatOnlyRestoredDiskHas() {
+        formCluster(3, LONG_GRACE_SECONDS);
+        var frontEnds = new FrontEnds(scenario.cluster);
+        scenario.executeStatement(
+                frontEnds.connect(restored, 0, FrontEnds.ADMINISTRATOR),
+                "CREATE TABLE music.plays (k int PRIMARY KEY, n counter)");
+        scenario.converge();
+        restoreWithMarkerAfter(() -> {});
+        CqlClient client = frontEnds.connect(restored, 0, FrontEnds.ADMINISTRATOR);
+        String increment = "UPDATE music.plays SET n += 1 WHERE k = 1";
+        assertThat(scenario.simulation
+                        .await(client.execute(ConsistencyLevel.ONE, increment, scenario.getTimestamp()))
+                        .message())
+                .isEmpty();
+
+        listPeers().forEach(SimulatedNode::start);
+        scenario.converge();
+
+        assertThat(scenario.executeStatement(client, "SELECT n FROM music.plays WHERE k = 1"))
+                .as("the acknowledged increment")
+                .containsExactly(1);
+    }
+
+    private void formCluster(int replicationFactor, int graceSeconds) {
+        scenario = new Scenario(1, Layouts.createFixedLayout(3, replicationFactor, graceSeconds));
+        key = scenario.createKey(0);
+        int range = Tokens.getRange(
+                key.token(), scenario.cluster.getLatestMetadata().getRangeCount());
+        ReplicaSet replicas = scenario.cluster.getKeyspace().replicaSets().get(range);
+        restored = scenario.cluster
+                .listNodes(node -> replicas.isCurrent(node.getNodeId()))
+                .getFirst();
+        scenario.converge();
+    }
+
+    private List<SimulatedNode> listPeers() {
+        return scenario.cluster.listNodes(node -> !node.equals(restored));
+    }
+
+    /** A peer confirms the restored node's wall clock, but starts no shard without a majority to record its new count. */
+    private void restoreWithMarkerAfter(Runnable lostStep) {
+        SimulatedMachine machine = restored.getMachine();
+        SimulatedDisk.Image image = machine.getDisk().createImage();
+        SimulatedDisk.Image memoryImage = machine.getMemoryDisk().createImage();
+        lostStep.run();
+        scenario.simulation.runFor(LOST_PERIOD);
+        scenario.cluster.getNodes().forEach(node -> node.getMachine().killProcess());
+        machine.getDisk().restore(image);
+        machine.getMemoryDisk().restore(memoryImage);
+
+        SimulatedNode peer = listPeers().getFirst();
+        peer.getMachine().losePower();
+        peer.changeShardCount(peer.getShardCount() + 1);
+        peer.start();
+        restored.start();
+        scenario.simulation.runUntil(restored::isServing);
+        scenario.simulation.runUntil(
+                restored.getDataNode().getCluster().getTimeService().getClusterClock()::isSet);
+        peer.getMachine().losePower();
+        scenario.simulation.runFor(Duration.ofSeconds(10));
+    }
+
+    private void writeAlone(Atom... atoms) {
+        assertThat(scenario.write(restored, ConsistencyLevel.ONE, key, atoms)).isEqualTo(Outcome.ACKNOWLEDGED);
+    }
+
+    private void requireRebuildWith(Integer... expectedValues) {
+        scenario.converge();
+        assertThat(scenario.countRebuiltRanges(restored)).isPositive();
+        assertThat(scenario.readAtAll(key)).containsExactly(expectedValues);
+        scenario.inspectReplicas().requireIdenticalReplicas();
+    }
+}
