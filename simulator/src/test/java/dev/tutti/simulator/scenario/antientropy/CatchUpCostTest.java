@@ -77,14 +77,14 @@ class CatchUpCostTest {
         }
     }
 
-    /** The slow survivor would need over 20 s for one range. */
+    /** The slow survivor would need over 7 s for one range. */
     @Test
     void leavesTheBacklogToTheFasterSurvivor() {
-        createBacklog(100);
+        createBacklog(200);
         network.setDropFilter(message -> isPageRequestTo(message, survivor) && delayMessage(message, SLOW_PAGE_DELAY));
         returning.start();
 
-        scenario.simulation.runFor(Duration.ofSeconds(10));
+        scenario.simulation.runFor(Duration.ofSeconds(6));
 
         assertThat(getStatus(returning).unreadyRanges()).isEmpty();
     }
