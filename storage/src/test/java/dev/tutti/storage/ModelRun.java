@@ -122,6 +122,8 @@ final class ModelRun {
             runWithScarceSpace();
         } else if (choice < 563 && hasLargeCache) {
             purgeUnderCachedPartition();
+        } else if (choice < 600) {
+            readBatch();
         } else if (choice < 900) {
             startRead();
         } else if (choice < 930) {
@@ -184,6 +186,20 @@ final class ModelRun {
 
     private void startRead() {
         startRead(chooseKey());
+    }
+
+    /** The sources may change between the announcement and the reads, and a key may be read twice or never. */
+    private void readBatch() throws IOException {
+        List<PartitionKey> keys =
+                Stream.generate(this::chooseKey).limit(random.nextInt(1, 9)).toList();
+        fixture.engine.prefetch(keys);
+        switch (random.nextInt(12)) {
+            case 0 -> fixture.await(fixture.engine.flush());
+            case 1 -> ingest();
+            case 2 -> discard();
+            default -> {}
+        }
+        random.ints(keys.size(), 0, keys.size()).forEach(index -> startRead(keys.get(index)));
     }
 
     /** Reads a wide partition often enough to cache it, before and after its sources change beneath the cache. */

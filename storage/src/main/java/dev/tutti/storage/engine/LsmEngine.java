@@ -316,7 +316,7 @@ public final class LsmEngine implements StorageEngine {
 
     @Override
     public void prefetch(List<PartitionKey> keys) {
-        reads.getCache().prefetchRows(keys);
+        reads.prefetch(keys);
         prefetchMaxHlcTimes(keys);
     }
 

@@ -20,7 +20,10 @@ public final class BlockCache {
     private record Address(long fileId, long offset) {}
 
     private final @Nullable Entry[] entries;
-    private final long[] lastMissHashes;
+
+    /** Per slot, the hashes of its entry and of its last miss, so that a miss reads one line of the processor's cache. */
+    private final long[] hashes;
+
     private final int maxContentBytes;
 
     private final LinkedHashMap<Address, ByteWriter> largeBlocks = new LinkedHashMap<>(16, 0.75f, true);
@@ -34,19 +37,21 @@ public final class BlockCache {
     public BlockCache(long capacityBytes, long maxLargeBlockBytes, int blockBytes) {
         this.maxLargeBlockBytes = maxLargeBlockBytes;
         maxContentBytes = 2 * blockBytes;
-        int slotCount = Math.clamp(capacityBytes / maxContentBytes, 1, Integer.MAX_VALUE / 2);
+        int slotCount = Math.clamp(capacityBytes / maxContentBytes, 1, Integer.MAX_VALUE / 4);
         entries = new Entry[slotCount];
-        lastMissHashes = new long[slotCount];
+        hashes = new long[2 * slotCount];
     }
 
     /** Returns the block's content, which must not be modified. */
     @Nullable
     ByteWriter find(long fileId, long offset) {
-        Entry entry = entries[getSlot(KeyHash.computeForBlock(fileId, offset))];
+        long hash = KeyHash.computeForBlock(fileId, offset);
+        int slot = getSlot(hash);
+        Entry entry = hashes[2 * slot] == hash ? entries[slot] : null;
         if (entry != null && entry.fileId() == fileId && entry.offset() == offset) {
             return entry.content();
         }
-        return largeBlocks.isEmpty() ? null : largeBlocks.get(new Address(fileId, offset));
+        return largeBlockBytes == 0 ? null : largeBlocks.get(new Address(fileId, offset));
     }
 
     /** Records a miss, and may store a copy of content. */
@@ -54,18 +59,19 @@ public final class BlockCache {
         long hash = KeyHash.computeForBlock(fileId, offset);
         int slot = getSlot(hash);
         int length = content.remaining();
-        if (lastMissHashes[slot] == hash
+        if (hashes[2 * slot + 1] == hash
                 && length <= Math.max(maxContentBytes, maxLargeBlockBytes / MIN_LARGE_BLOCK_COUNT)) {
             ByteWriter copy = new ByteWriter(length).writeBytes(content.array(), content.position(), length);
             if (length <= maxContentBytes) {
                 entries[slot] = new Entry(fileId, offset, copy);
+                hashes[2 * slot] = hash;
             } else {
                 addLargeBlock(new Address(fileId, offset), copy);
             }
             // An evicted block has to be missed twice again.
             hash = 0;
         }
-        lastMissHashes[slot] = hash;
+        hashes[2 * slot + 1] = hash;
     }
 
     private void addLargeBlock(Address address, ByteWriter content) {

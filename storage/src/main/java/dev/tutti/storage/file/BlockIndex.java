@@ -34,8 +34,8 @@ abstract sealed class BlockIndex permits CompactIndex, FullKeyIndex {
     /** @param partitionHash see {@link dev.tutti.storage.rows.KeyHash#compute} */
     abstract boolean mightHavePartition(long partitionHash);
 
-    /** Starts to load what {@link #mightHavePartition} reads into the processor's cache. The result has no meaning. */
-    int prefetchFilter(long partitionHash) {
+    /** Starts to load this object into the processor's cache. The result has no meaning. */
+    int prefetchFields() {
         return 0;
     }
 
@@ -104,18 +104,52 @@ abstract sealed class BlockIndex permits CompactIndex, FullKeyIndex {
     private int countEntriesBelow(int tableId, long token) {
         int low = 0;
         for (int count = getEntryCount(); count > 0; ) {
-            int step = (count + SEARCH_FAN_OUT - 1) / SEARCH_FAN_OUT;
-            int skippedCount = 0;
-            for (int end = step; end <= count; end += step) {
-                int entry = low + end - 1;
-                int entryTableId = getTableId(entry);
-                skippedCount +=
-                        (entryTableId == tableId ? getTokenBound(entry) < token : entryTableId < tableId) ? step : 0;
-            }
+            int skippedCount = countSkippedEntries(low, count, tableId, token);
             low += skippedCount;
-            count = Math.min(step - 1, count - skippedCount);
+            count = Math.min(computeStep(count) - 1, count - skippedCount);
         }
         return low;
+    }
+
+    /** Does one round of the search among count entries from low on. Its <i>pivots</i> are one step apart. */
+    private int countSkippedEntries(int low, int count, int tableId, long token) {
+        int step = computeStep(count);
+        int skippedCount = 0;
+        for (int entry = low + step - 1; entry < low + count; entry += step) {
+            int entryTableId = getTableId(entry);
+            skippedCount +=
+                    (entryTableId == tableId ? getTokenBound(entry) < token : entryTableId < tableId) ? step : 0;
+        }
+        return skippedCount;
+    }
+
+    private static int computeStep(int count) {
+        return (count + SEARCH_FAN_OUT - 1) / SEARCH_FAN_OUT;
+    }
+
+    /** Like {@link #prefetchFields}, for the first round of any search. */
+    int prefetchPivots() {
+        int count = getEntryCount();
+        return prefetchEntries(0, count, computeStep(count));
+    }
+
+    /** Like {@link #prefetchFields}, for the second round of a search for key. It does the first. */
+    int prefetchEntries(PartitionKey key) {
+        int count = getEntryCount();
+        int low = countSkippedEntries(0, count, key.tableId(), key.token());
+        count = Math.min(computeStep(count) - 1, count - low);
+        return prefetchEntries(low, count, computeStep(count));
+    }
+
+    /** Loads one byte of the last entry of each step among count entries from low on. */
+    abstract int prefetchEntries(int low, int count, int step);
+
+    static int sumBytes(byte[] content, int start, int end, int stride) {
+        int sum = 0;
+        for (int offset = start; offset < end; offset += stride) {
+            sum += content[offset];
+        }
+        return sum;
     }
 
     /** Returns whether the entry's block ends with rows of the partition that the next block continues. */

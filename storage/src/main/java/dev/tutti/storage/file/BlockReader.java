@@ -96,7 +96,7 @@ final class BlockReader {
         BlockIndex index;
         FullKeyIndex root = file.getRoot();
         if (source.isDamaged(root.getBlockOffset(segment))) {
-            return root.copyEntry(segment);
+            return maySearch(root) ? root.copyEntry(segment) : null;
         }
         try {
             index = loadSegment(file, root, segment);
@@ -211,7 +211,8 @@ final class BlockReader {
         if (plan != null) {
             plan.offerContent(file, offset, content);
         }
-        isContentBorrowed = loaded != null;
+        // Content of another length was decompressed, and so copied.
+        isContentBorrowed = loaded != null && content.remaining() == length - BlockCodec.HEADER_BYTES;
         contentFileId = file.getId();
         contentOffset = offset;
         blockCount++;

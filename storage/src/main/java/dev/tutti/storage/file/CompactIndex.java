@@ -74,8 +74,24 @@ final class CompactIndex extends BlockIndex {
     }
 
     @Override
-    int prefetchFilter(long partitionHash) {
-        return partitionFilter.prefetchWords(content, partitionHash);
+    int prefetchFields() {
+        return flags + entriesOffset + partitionFilter.groupCount() + rowFilter.groupCount();
+    }
+
+    RibbonFilter getPartitionFilter() {
+        return partitionFilter;
+    }
+
+    byte[] getContent() {
+        return content;
+    }
+
+    @Override
+    int prefetchEntries(int low, int count, int step) {
+        int start = entriesOffset + low * entryBytes;
+        return count == 0
+                ? 0
+                : sumBytes(content, start + (step - 1) * entryBytes, start + count * entryBytes, step * entryBytes);
     }
 
     @Override

@@ -53,6 +53,7 @@ public final class FilePartition implements RowChunks {
     public static final class Opener {
         private final BlockReader reader;
         private final FilePartition partition;
+        private int bufferBytes;
 
         /** @param plan null off the loop, where reads may block */
         public Opener(@Nullable ReadPlan plan, MergeMemory memory) {
@@ -73,17 +74,20 @@ public final class FilePartition implements RowChunks {
             return partition.tryOpen(location, key) ? partition : null;
         }
 
-        /** Releases the partition's file, index and borrowed block. Call it at the end of each attempt on the loop. */
-        public void closePartition() {
+        /**
+         * Releases the partition's file, index and borrowed block. Call it at the end of each attempt on the loop.
+         *
+         * @return by how many bytes the buffers have grown since the last call
+         */
+        public int closePartition() {
             partition.close();
+            int previousBytes = bufferBytes;
+            bufferBytes = reader.getBufferBytes();
+            return bufferBytes - previousBytes;
         }
 
         BlockReader getReader() {
             return reader;
-        }
-
-        public int getBufferBytes() {
-            return reader.getBufferBytes();
         }
 
         /** Returns the number of data blocks read so far. */
@@ -104,15 +108,21 @@ public final class FilePartition implements RowChunks {
     }
 
     private void searchFilter(PartitionLocation target) {
-        BlockIndex root = target.source.file().getRoot();
         if (target.segment == PartitionLocation.UNKNOWN) {
+            BlockIndex root = target.source.file().getRoot();
             if (!reader.maySearch(root)) {
                 return;
             }
-            target.segment = root.findCeiling(key, Bytes.EMPTY);
+            int firstSegment = root.findCeiling(key, Bytes.EMPTY);
+            if (firstSegment == root.getEntryCount()) {
+                target.isFiltered = true;
+                return;
+            }
+            target.spansSegments = root.isContinued(firstSegment, key);
+            target.segment = firstSegment;
         }
         // Damage in a further block of hidden rows would be reported, although no read needs them.
-        if (target.segment == root.getEntryCount() || target.source.isHiddenByDamage(key)) {
+        if (target.source.isHiddenByDamage(key)) {
             target.isFiltered = true;
             return;
         }
@@ -121,7 +131,7 @@ public final class FilePartition implements RowChunks {
             long hash = KeyHash.compute(key);
             target.mightHavePartition = first.mightHavePartition(hash);
             target.mightHaveHeader = target.mightHavePartition && first.mightHaveHeader(hash);
-            target.spansSegments = target.mightHavePartition && root.isContinued(target.segment, key);
+
             target.isFiltered = true;
         }
     }
@@ -158,7 +168,7 @@ public final class FilePartition implements RowChunks {
     public boolean mightHaveRow(byte[] rowKey) {
         PartitionLocation known = getLocation();
         if (known.filteredRowKey != rowKey) {
-            boolean isListed = known.source.file().getSummary().filtersRows() && FilterHashes.isListable(rowKey.length);
+            boolean isListed = known.source.file().filtersRows() && FilterHashes.isListable(rowKey.length);
             BlockIndex rowIndex = isListed ? seekSegment(rowKey, 0) : null;
             if (isListed && rowIndex == null) {
                 return false;

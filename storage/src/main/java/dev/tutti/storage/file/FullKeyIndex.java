@@ -55,6 +55,7 @@ final class FullKeyIndex extends BlockIndex {
 
     FullKeyIndex(byte[] content, BitSet detachedEntries, @Nullable KeyLoader keyLoader) {
         this.detachedEntries = detachedEntries;
+
         this.keyLoader = keyLoader;
         this.content = content;
         entryCount = Bytes.getInt(content, 0);
@@ -90,6 +91,13 @@ final class FullKeyIndex extends BlockIndex {
     @Override
     boolean mightHavePartition(long partitionHash) {
         return mightContain(partitionHash);
+    }
+
+    @Override
+    int prefetchEntries(int low, int count, int step) {
+        return count == 0
+                ? 0
+                : sumBytes(content, getEntryStart(low + step - 1), getEntryStart(low + count), step * ENTRY_BYTES);
     }
 
     @Override

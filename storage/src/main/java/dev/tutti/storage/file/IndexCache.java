@@ -4,15 +4,13 @@ import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the memory of loaded segment indexes, evicting the oldest. A hit is one read of the file's own array and does
+ * Bounds the memory of loaded segment indexes, evicting the oldest. A hit is one read of the file's {@link SegmentTable} and does
  * not come here. The roots of the open files cannot be evicted, and take their memory from the same capacity. Thread-safe.
  */
 final class IndexCache {
-    private record Slot(AtomicReferenceArray<@Nullable BlockIndex> segments, int segment) {}
+    private record Slot(SegmentTable segments, int segment) {}
 
     /** A root keeps its keys on the heap only while all roots fit in this part of the capacity. */
     private static final int ROOT_SHARE_DIVISOR = 4;
@@ -28,8 +26,9 @@ final class IndexCache {
         this.capacityBytes = capacityBytes;
     }
 
-    synchronized void add(AtomicReferenceArray<@Nullable BlockIndex> segments, int segment, BlockIndex index) {
-        if (segments.compareAndSet(segment, null, index)) {
+    synchronized void add(SegmentTable segments, int segment, BlockIndex index) {
+        if (segments.getIndex(segment) == null) {
+            segments.setIndex(segment, index);
             slots.add(new Slot(segments, segment));
             sizeBytes.addAndGet(index.getSizeBytes());
         }
@@ -42,7 +41,7 @@ final class IndexCache {
     }
 
     /** Counts the root of the file that has those segments, until {@link #removeAll}. */
-    synchronized void addRoot(AtomicReferenceArray<@Nullable BlockIndex> segments, int heapBytes) {
+    synchronized void addRoot(SegmentTable segments, int heapBytes) {
         rootBytesByFile.put(segments, heapBytes);
         rootBytes.addAndGet(heapBytes);
         evictExcess();
@@ -60,8 +59,8 @@ final class IndexCache {
     }
 
     /** Releases the indexes of a closed file. */
-    synchronized void removeAll(AtomicReferenceArray<@Nullable BlockIndex> segments) {
-        for (int segment = 0; segment < segments.length(); segment++) {
+    synchronized void removeAll(SegmentTable segments) {
+        for (int segment = 0; segment < segments.getSegmentCount(); segment++) {
             evict(new Slot(segments, segment));
         }
         slots.removeIf(slot -> slot.segments().equals(segments));
@@ -69,8 +68,9 @@ final class IndexCache {
     }
 
     private void evict(Slot slot) {
-        BlockIndex index = slot.segments().getAndSet(slot.segment(), null);
+        BlockIndex index = slot.segments().getIndex(slot.segment());
         if (index != null) {
+            slot.segments().setIndex(slot.segment(), null);
             sizeBytes.addAndGet(-index.getSizeBytes());
         }
     }

@@ -21,13 +21,14 @@ public final class LayerScan implements PartitionIterator {
     private @Nullable FileScan scan;
 
     /** @param cachesIndexes false for long scans, which would evict the segment indexes that reads need */
-    LayerScan(FileSet.Layer layer, KeySelection selection, BlockReader reader, boolean cachesIndexes) {
-        pieces = layer.getPieces();
+    LayerScan(FileSet files, int layerIndex, KeySelection selection, BlockReader reader, boolean cachesIndexes) {
+        pieces = files.getPieces(layerIndex);
         this.selection = selection;
         this.reader = reader;
         this.cachesIndexes = cachesIndexes;
         PartitionKey first = selection.findCeiling(0, Long.MIN_VALUE);
-        nextIndex = first == null ? pieces.size() : layer.findFirstEndingAfter(first.tableId(), first.token());
+        nextIndex =
+                first == null ? pieces.size() : files.findFirstEndingAfter(layerIndex, first.tableId(), first.token());
     }
 
     @Override

@@ -90,6 +90,16 @@ public final class LiveFile {
         return ranges;
     }
 
+    /** Starts to load what any read of the file needs into the processor's cache. The result has no meaning. */
+    public int prefetchFile() {
+        return (int) file.getId() + file.getSegments().getSegmentCount();
+    }
+
+    /** Returns whether {@link #getRanges()} has the range of the partition. */
+    boolean hasRangeOf(PartitionKey key) {
+        return ranges.get(file.getRange(key.token()));
+    }
+
     /** Returns the ranges that may hold a visible atom of the table. The caller must not modify the result. */
     public BitSet getRanges(int tableId) {
         return subtractDiscards(tableId, file.getSummary().maxHlcTime());

@@ -8,19 +8,21 @@ import org.jspecify.annotations.Nullable;
  * evicted. {@link FilePartition} fills it. Not thread-safe.
  */
 public final class PartitionLocation {
-    static final int UNKNOWN = -1;
+    static final int UNKNOWN = SegmentTable.UNKNOWN;
 
     final LiveFile source;
 
     /** The segment in which the partition would start, or {@link #UNKNOWN}. */
     int segment;
 
-    /** Whether the filter has been searched, which sets the next three fields. */
+    /** Whether the partition continues in the next segment. Valid once segment is known. */
+    boolean spansSegments;
+
+    /** Whether the filter has been searched, which sets the next two fields. */
     boolean isFiltered;
 
     boolean mightHavePartition;
     boolean mightHaveHeader;
-    boolean spansSegments;
 
     /** The last row key for which the filter was searched, compared by identity, and the result. */
     byte @Nullable [] filteredRowKey;
@@ -33,6 +35,7 @@ public final class PartitionLocation {
     long onlyBlockOffset;
     int onlyBlockLength;
 
+    /** @param segment the only one that can hold the partition, or {@link #UNKNOWN} */
     PartitionLocation(LiveFile source, int segment) {
         this.source = source;
         this.segment = segment;

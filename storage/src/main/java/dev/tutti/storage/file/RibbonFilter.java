@@ -25,6 +25,10 @@ record RibbonFilter(int resultBits, int groupCount, int wordsOffset) {
 
     private static final int MIN_SPARE_SLOT_COUNT = 24;
 
+    private static final int PACKED_RESULT_BITS = 4;
+    private static final int PACKED_OFFSET_BITS = 8;
+    private static final int PACKED_GROUP_SHIFT = PACKED_RESULT_BITS + PACKED_OFFSET_BITS;
+
     /** Advances input past the filter. */
     static RibbonFilter readFrom(ByteReader input) {
         int resultBits = input.readUnsignedByte();
@@ -32,7 +36,40 @@ record RibbonFilter(int resultBits, int groupCount, int wordsOffset) {
         return new RibbonFilter(resultBits, groupCount, input.skip(groupCount * resultBits * Long.BYTES));
     }
 
+    /** Returns whether {@link #pack} has room for the fields, as it has for any filter of partitions that is written today. */
+    boolean canPack() {
+        return resultBits >>> PACKED_RESULT_BITS == 0
+                && wordsOffset >>> PACKED_OFFSET_BITS == 0
+                && groupCount >>> (Integer.SIZE - 1 - PACKED_GROUP_SHIFT) == 0;
+    }
+
+    /** Returns the fields as one non-negative number. */
+    int pack() {
+        return groupCount << PACKED_GROUP_SHIFT | wordsOffset << PACKED_RESULT_BITS | resultBits;
+    }
+
+    static boolean mightContain(int packedFilter, byte[] content, long hash) {
+        return mightContain(
+                unpackResultBits(packedFilter),
+                packedFilter >>> PACKED_GROUP_SHIFT,
+                unpackWordsOffset(packedFilter),
+                content,
+                hash);
+    }
+
+    private static int unpackResultBits(int packedFilter) {
+        return packedFilter & ((1 << PACKED_RESULT_BITS) - 1);
+    }
+
+    private static int unpackWordsOffset(int packedFilter) {
+        return (packedFilter & ((1 << PACKED_GROUP_SHIFT) - 1)) >>> PACKED_RESULT_BITS;
+    }
+
     boolean mightContain(byte[] content, long hash) {
+        return mightContain(resultBits, groupCount, wordsOffset, content, hash);
+    }
+
+    private static boolean mightContain(int resultBits, int groupCount, int wordsOffset, byte[] content, long hash) {
         if (groupCount == 0) {
             return false;
         }
@@ -53,13 +90,14 @@ record RibbonFilter(int resultBits, int groupCount, int wordsOffset) {
     }
 
     /** Loads the cache lines that {@link #mightContain} needs, and returns a meaningless sum of their bytes. */
-    int prefetchWords(byte[] content, long hash) {
-        int groupBytes = resultBits * Long.BYTES;
+    static int prefetchWords(int packedFilter, byte[] content, long hash) {
+        int groupCount = packedFilter >>> PACKED_GROUP_SHIFT;
+        int groupBytes = unpackResultBits(packedFilter) * Long.BYTES;
         if (groupCount < 2 || groupBytes == 0) {
             return 0;
         }
         int group = Math.min(selectFirstSlot(hash, groupCount) / Long.SIZE, groupCount - 2);
-        int offset = wordsOffset + group * groupBytes;
+        int offset = unpackWordsOffset(packedFilter) + group * groupBytes;
         return content[offset] + content[offset + groupBytes] + content[offset + 2 * groupBytes - 1];
     }
 

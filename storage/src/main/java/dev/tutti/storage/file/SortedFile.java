@@ -18,7 +18,6 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +41,8 @@ public final class SortedFile {
     private final Compression compression;
     private final FullKeyIndex root;
     private final LargePartitionFinder largePartitions;
-    private final AtomicReferenceArray<@Nullable BlockIndex> segments;
+    private final SegmentTable segments;
+    private final boolean filtersRows;
 
     /** The views and pins that keep this file open. Confined to the loop. */
     private int userCount;
@@ -68,7 +68,8 @@ public final class SortedFile {
         }
         compression = Compression.values()[summary.compressionId()];
         root = readRoot(summaryOffset - trailer.rootLength(), trailer.rootLength());
-        segments = new AtomicReferenceArray<>(root.getEntryCount());
+        segments = new SegmentTable(root);
+        filtersRows = summary.filtersRows();
         largePartitions = new LargePartitionFinder(root);
     }
 
@@ -225,9 +226,9 @@ public final class SortedFile {
         return ranges;
     }
 
-    /** Returns the heap that this file takes for its root, and for the references to its cached segments. */
+    /** Returns the heap that this file takes for its root, and for its {@link SegmentTable}. */
     int getRootIndexBytes() {
-        return root.getSizeBytes() + Integer.BYTES * segments.length();
+        return root.getSizeBytes() + SegmentTable.BYTES_PER_SEGMENT * segments.getSegmentCount();
     }
 
     /** Adds delta to the catalog's count of this file's users, and returns the sum. Call it on the loop. */
@@ -261,6 +262,15 @@ public final class SortedFile {
         return root;
     }
 
+    SegmentTable getSegments() {
+        return segments;
+    }
+
+    /** See {@link FileSummary#filtersRows}, which would cost each read a miss in the processor's cache. */
+    boolean filtersRows() {
+        return filtersRows;
+    }
+
     int getRange(long token) {
         return Tokens.getRange(token, store.getSettings().rangeCount());
     }
@@ -272,7 +282,7 @@ public final class SortedFile {
 
     @Nullable
     BlockIndex getCachedSegment(int segment) {
-        return segments.get(segment);
+        return segments.getIndex(segment);
     }
 
     void cacheSegment(int segment, BlockIndex index) {
@@ -290,14 +300,14 @@ public final class SortedFile {
             if (segment == root.getEntryCount() || store.getIndexCache().isHalfFull()) {
                 return -1;
             }
-            if (segments.get(segment) == null && root.getBlockLength(segment) < LargeIndexReader.MIN_BLOCK_BYTES) {
+            if (segments.getIndex(segment) == null && root.getBlockLength(segment) < LargeIndexReader.MIN_BLOCK_BYTES) {
                 try {
                     cacheSegment(segment, readSegmentIndex(segment));
                 } catch (IOException | MalformedDataException _) {
                     // The read or scan that needs the index reports the damage.
                 }
             }
-            BlockIndex index = segments.get(segment);
+            BlockIndex index = segments.getIndex(segment);
             if (index != null) {
                 largePartitions.addSegment(segment, index);
             }

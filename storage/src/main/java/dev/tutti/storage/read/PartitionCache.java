@@ -168,6 +168,11 @@ public final class PartitionCache {
      * overlaps independent loads of a short loop. Each pass loads what the addresses of the next depend on.
      */
     public void prefetchRows(List<PartitionKey> keys) {
+        prefetchRows(keys, null);
+    }
+
+    /** @param missingKeys receives the keys that have no entry, and that are about to be read */
+    void prefetchRows(List<PartitionKey> keys, @Nullable List<PartitionKey> missingKeys) {
         int sum = 0;
         for (int index = 0; index < keys.size(); index++) {
             int slot = getHomeSlot(computeTag(keys.get(index)));
@@ -179,6 +184,10 @@ public final class PartitionCache {
         }
         for (int index = 0; index < keys.size(); index++) {
             byte[] entry = peekEntry(keys.get(index));
+            if (entry.length == 0 && missingKeys != null) {
+                missingKeys.add(keys.get(index));
+                sum += recentMisses.prefetchSlot(keys.get(index));
+            }
             for (int offset = Math.min(entry.length, MAX_PREFETCHED_BYTES) - 1;
                     offset >= 0;
                     offset -= CACHE_LINE_BYTES) {

@@ -56,6 +56,7 @@ final class PartitionReader {
     private final ByteWriter wholePartition = new ByteWriter();
     private List<RowChunks> memtablePartitions = List.of();
     private int usedOpenerCount;
+    private long openerBufferBytes;
     private boolean hasTriedWholePartition;
     private boolean hasWholePartition;
     private boolean hasBegunSlices;
@@ -102,7 +103,7 @@ final class PartitionReader {
             return isComplete() ? result : null;
         } finally {
             while (usedOpenerCount > 0) {
-                openers.get(--usedOpenerCount).closePartition();
+                openerBufferBytes += openers.get(--usedOpenerCount).closePartition();
             }
             memtablePartitions = List.of();
             filePartitions.clear();
@@ -160,12 +161,10 @@ final class PartitionReader {
 
     /** Returns the memory that this reader keeps for blocks and for its result. */
     long getBufferBytes() {
-        long bufferBytes =
-                builder.getBufferBytes() + rows.getBufferBytes() + (newSummary == null ? 0 : newSummary.getSizeBytes());
-        for (int index = 0; index < openers.size(); index++) {
-            bufferBytes += openers.get(index).getBufferBytes();
-        }
-        return bufferBytes;
+        return openerBufferBytes
+                + builder.getBufferBytes()
+                + rows.getBufferBytes()
+                + (newSummary == null ? 0 : newSummary.getSizeBytes());
     }
 
     private void openFiles(PartitionKey key, PartitionLocation[] locations) {

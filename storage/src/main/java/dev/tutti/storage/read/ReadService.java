@@ -7,6 +7,7 @@ import dev.tutti.core.data.RangeScanScope;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.ReadResultBuilder;
+import dev.tutti.core.data.RowSlice;
 import dev.tutti.core.runtime.BlockLoader;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.storage.CacheBudget;
@@ -61,6 +62,7 @@ public final class ReadService {
     private final StoredBlockCache storedBlocks;
     private final ReadPlan plan;
     private final PartitionLocator locator = new PartitionLocator();
+    private final List<PartitionKey> missingKeys = new ArrayList<>();
     private final PendingLoads loads;
     private final ReadThreads threads;
     private final ReadLimits limits;
@@ -75,6 +77,10 @@ public final class ReadService {
     private long cacheHitCount;
     private long diskReadCount;
     private long blockCount;
+
+    /** Keeps the compiler from removing the loads that only fill the processor's cache. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchSum;
 
     public ReadService(
             StorageTasks tasks, FileCatalog catalog, DamageTracker damage, FileStore store, StorageSettings settings) {
@@ -94,6 +100,16 @@ public final class ReadService {
         threads = new ReadThreads(tasks);
         loopReader = new PartitionReader(plan, limits);
         loopRangeReader = new RangeReader(plan, rangeCount, limits);
+    }
+
+    /** See {@link dev.tutti.storage.PartitionStore#prefetch}. */
+    public void prefetch(List<PartitionKey> keys) {
+        cache.prefetchRows(keys, missingKeys);
+        if (missingKeys.size() > 1) {
+            View view = catalog.getView();
+            locator.locateBatch(view.files(), view.sequence(), missingKeys);
+        }
+        missingKeys.clear();
     }
 
     public void read(ReadCommand command, ReadCallback callback) {
@@ -179,7 +195,7 @@ public final class ReadService {
         boolean usesFiles = cached == null;
         List<RowChunks> memtables = cached == null ? snapshotMemtables(view, key) : List.of(cached.openChunks());
         PartitionLocation[] locations =
-                usesFiles ? locator.locatePartition(view.files(), key) : PartitionLocator.NO_LOCATIONS;
+                usesFiles ? locator.locatePartition(view.files(), view.sequence(), key) : PartitionLocator.NO_LOCATIONS;
         plan.begin(null, computeLoadLimitBytes(0));
         try {
             result = reader.read(command, memtables, locations, skipsWholePartition, summary);
@@ -194,7 +210,7 @@ public final class ReadService {
                 new WaitingRead(
                                 command,
                                 usesFiles ? memtables : snapshotMemtables(view, key),
-                                usesFiles ? locations : locator.locatePartition(view.files(), key),
+                                usesFiles ? locations : locator.locatePartition(view.files(), view.sequence(), key),
                                 skipsWholePartition,
                                 summary,
                                 callback)
@@ -375,6 +391,7 @@ public final class ReadService {
         }
 
         private void mergeOnLoop() {
+            prefetchSum = prefetchState();
             PartitionReader reader = loopReader;
             ReadResult result;
             plan.begin(loadedBlocks, computeLoadLimitBytes(heldBytes));
@@ -391,6 +408,19 @@ public final class ReadService {
             } else {
                 finish(reader, result, null);
             }
+        }
+
+        /** The wait has evicted these objects from the processor's cache, and the merge would miss them one by one. */
+        private int prefetchState() {
+            int sum = command.key().bytes().length;
+            if (!command.slices().isEmpty()) {
+                RowSlice slice = command.slices().getFirst();
+                sum += slice.start().length + slice.end().length;
+            }
+            for (PartitionLocation location : locations) {
+                sum += location.getSource().prefetchFile();
+            }
+            return sum;
         }
 
         private void mergeOnThread() {

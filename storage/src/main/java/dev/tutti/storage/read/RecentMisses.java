@@ -12,6 +12,11 @@ final class RecentMisses {
         fingerprints = new byte[slotCount];
     }
 
+    /** Loads the partition's slot into the processor's cache. The result has no meaning. */
+    int prefetchSlot(PartitionKey key) {
+        return fingerprints[(int) KeyHash.compute(key) & (fingerprints.length - 1)];
+    }
+
     /** Records a miss, and returns whether the partition has missed before. One in 256 others passes too. */
     boolean recordMiss(PartitionKey key) {
         long hash = KeyHash.compute(key);
