@@ -113,3 +113,14 @@ The 150 machines were not run again. These results come from 3 to 12 nodes, and 
 | A request: disk | No disk did more than 36,000 reads/s, where fio did 70,000 to 169,000. A read took 1.3 to 1.4 disk reads with uniform keys, also with a node down | The shards are the likely limit, and the disk is not |
 | A request: why the last were last | [A real-time log and a higher priority for the collector](ten-times-memory.md#four-further-machines) cut the log's preemptions from 490 to 610 ms a run to under 60, on different machines | The windows still miss 5 ms at 55,000 operations/s and above. The first obstacle is the second of the kill, mostly in the client |
 | Restart | After a [power loss with a rack down](power-loss-with-a-rack-down.md), a node's ranges served QUORUM 10 to 13 s after its start. Its client port opened after 17 to 19 s | The warm-up still decides when the port opens. The ranges do not wait for it |
+
+## Run 3: the question
+
+Run 2 left two misses: 23% of the requests failed with a rack down, and the last node caught up after 88 s, where the median took 14 s. Since then, a coordinator limits its requests for each replica,
+and the catch-up and the read path have changed. Three nodes cannot show whether that helps, because every range has the same replicas there, and no machine is the slowest of a hundred.
+
+- With the six shards of Zolt's node, do 150 machines serve 5.5 million operations/s while a rack is down, with under 0.1% failed?
+- Do the last node's copies agree within twice the median node's time?
+- At that size and rate, does a power loss or one slow machine cause a wrong answer, or leave a difference that `tutti verify` finds?
+
+The targets name 150 machines, so no smaller cluster answers them.
