@@ -158,6 +158,11 @@ final class IoRing implements AutoCloseable {
         return submittedCount;
     }
 
+    /** Returns the number of prepared or started reads that have no completion yet. Makes no system call. */
+    int getPendingCount() {
+        return preparedCount + submittedCount - ((int) INT.getAcquire(queues, completionTailOffset) - completionHead);
+    }
+
     /** Passes the waiting completions to handler, which may prepare reads. Makes no system call. */
     void reapCompletions(CompletionHandler handler) {
         for (int tail = (int) INT.getAcquire(queues, completionTailOffset); completionHead != tail; ) {

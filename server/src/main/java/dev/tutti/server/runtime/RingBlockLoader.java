@@ -48,6 +48,7 @@ final class RingBlockLoader implements BlockLoader {
     private final BlockLoader fallback;
     private final CacheMemory cacheMemory;
     private final DiskReadTally tally;
+    private final ReadWindow window;
     private final Slot[] slots;
     private final ArrayDeque<Slot> freeSlots = new ArrayDeque<>();
 
@@ -58,6 +59,7 @@ final class RingBlockLoader implements BlockLoader {
     private final IoRing.CompletionHandler completionHandler = this::completeRead;
     private boolean isSubmitScheduled;
     private long reapNanos;
+    private long previousReapNanos = System.nanoTime();
 
     /** Grows at the first read that a device with larger sectors refuses. */
     private int alignmentBytes = FileSystem.MIN_SECTOR_BYTES;
@@ -65,7 +67,7 @@ final class RingBlockLoader implements BlockLoader {
     /**
      * May be called on any thread.
      *
-     * @param maxInFlightCount further reads wait here, so that the log's writes do not wait behind them in the device
+     * @param maxInFlightCount the greatest size of the {@link ReadWindow}
      * @throws IOException if the kernel lacks or forbids io_uring
      */
     RingBlockLoader(
@@ -79,6 +81,7 @@ final class RingBlockLoader implements BlockLoader {
         this.fallback = fallback;
         this.cacheMemory = cacheMemory;
         this.tally = tally;
+        window = new ReadWindow(maxInFlightCount);
         ring = new IoRing(maxInFlightCount, BUFFER_BYTES);
         // A read of no file links the native accessors, which would hold the loop for milliseconds.
         ring.prepareRead(0, DiskFileHandle.NO_DESCRIPTOR, 0, 0);
@@ -137,8 +140,11 @@ final class RingBlockLoader implements BlockLoader {
 
     private void submitReads() {
         long nowNanos = System.nanoTime();
-        while (!queuedReads.isEmpty() && !freeSlots.isEmpty()) {
+        while (!queuedReads.isEmpty() && !freeSlots.isEmpty() && ring.getPendingCount() < window.getSize()) {
             prepareRead(queuedReads.remove(), nowNanos);
+        }
+        if (!queuedReads.isEmpty()) {
+            window.recordLimitedRead();
         }
         if (ring.getPreparedCount() > 0) {
             ring.submitReads();
@@ -172,6 +178,7 @@ final class RingBlockLoader implements BlockLoader {
     private void reapCompletions() {
         reapNanos = System.nanoTime();
         ring.reapCompletions(completionHandler);
+        previousReapNanos = reapNanos;
         scheduleSubmit();
     }
 
@@ -182,6 +189,7 @@ final class RingBlockLoader implements BlockLoader {
         if (result >= slot.paddingBytes + read.getLength()) {
             ring.copyBytes(slotIndex, slot.paddingBytes, read.getTarget(), read.getLength());
             tally.recordRead(result, reapNanos - slot.startNanos);
+            window.recordCompletion(previousReapNanos - slot.startNanos, reapNanos - slot.startNanos);
             read.complete(null);
             return;
         }

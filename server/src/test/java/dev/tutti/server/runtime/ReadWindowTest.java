@@ -1,0 +1,70 @@
+package dev.tutti.server.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.function.IntToLongFunction;
+import org.junit.jupiter.api.Test;
+
+class ReadWindowTest {
+    private static final int MAX_SIZE = 32;
+
+    private final ReadWindow window = new ReadWindow(MAX_SIZE);
+
+    @Test
+    void keepsNineShardsBelowTheKernelsQueueSizeOnASaturatedDevice() {
+        window.recordCompletion(0, 90_000);
+
+        int peakSize = runBacklog(size -> 9L * size * 10_000);
+
+        assertThat(9 * peakSize).isLessThan(128);
+    }
+
+    @Test
+    void growsOnADeviceThatIsSlowButParallel() {
+        assertThat(runBacklog(_ -> 2_000_000)).isEqualTo(MAX_SIZE);
+    }
+
+    @Test
+    void growsForALoopThatFindsCompletionsLate() {
+        window.recordCompletion(0, 90_000);
+        for (int count = 0; count < 1_000; count++) {
+            window.recordLimitedRead();
+            window.recordCompletion(0, 5_000_000);
+        }
+
+        assertThat(window.getSize()).isEqualTo(MAX_SIZE);
+    }
+
+    @Test
+    void isSmallAgainAfterABurst() {
+        runBacklog(_ -> 100_000);
+        for (int count = 0; count < 1_000; count++) {
+            window.recordCompletion(0, 100_000);
+        }
+
+        assertThat(window.getSize()).isEqualTo(ReadWindow.MIN_SIZE);
+    }
+
+    @Test
+    void neverExceedsASmallMaximum() {
+        var smallWindow = new ReadWindow(2);
+        for (int count = 0; count < 100; count++) {
+            smallWindow.recordLimitedRead();
+            smallWindow.recordCompletion(0, 100_000);
+        }
+
+        assertThat(smallWindow.getSize()).isEqualTo(2);
+    }
+
+    /** Keeps the window full, and returns its greatest size. latencyNanos maps a size to the device's latency. */
+    private int runBacklog(IntToLongFunction latencyNanos) {
+        int peakSize = 0;
+        for (int count = 0; count < 5_000; count++) {
+            long nanos = latencyNanos.applyAsLong(window.getSize());
+            window.recordLimitedRead();
+            window.recordCompletion(nanos, nanos);
+            peakSize = Math.max(peakSize, window.getSize());
+        }
+        return peakSize;
+    }
+}
