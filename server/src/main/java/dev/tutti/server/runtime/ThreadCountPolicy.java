@@ -35,8 +35,10 @@ final class ThreadCountPolicy {
     /** Taking the last processor from the log and the collector costs more latency than shorter iterations save. */
     private static final long MIN_OVERLOADED_ITERATION_NANOS = 1_000_000;
 
-    /** An overloaded thread may get only a part of its processor, as from a busy hypervisor. */
     private static final double MIN_OVERLOADED_UTILIZATION = 0.4;
+
+    /** A window that a pause has mostly filled says little about the load. */
+    private static final double MIN_AVAILABLE_SHARE = 0.5;
 
     /** The most work, as a share of a short window, that a thread gets from a lower count. Larger batches then shrink it. */
     private static final double MAX_WORK_SHARE = 0.85;
@@ -55,10 +57,17 @@ final class ThreadCountPolicy {
         long startNanos;
         long cpuNanos;
         long workNanos;
+        long lostNanos;
         int iterationCount;
 
+        /** Returns the time for which the thread ran or slept. The rest went to other threads or to the hypervisor. */
+        long getAvailableNanos(long nowNanos) {
+            long durationNanos = nowNanos - startNanos;
+            return Math.max(durationNanos - lostNanos, (long) (MIN_AVAILABLE_SHARE * durationNanos));
+        }
+
         boolean exceeds(double utilization, long iterationNanos, long nowNanos) {
-            return cpuNanos > utilization * (nowNanos - startNanos) && cpuNanos > iterationNanos * iterationCount;
+            return cpuNanos > utilization * getAvailableNanos(nowNanos) && cpuNanos > iterationNanos * iterationCount;
         }
     }
 
@@ -106,6 +115,7 @@ final class ThreadCountPolicy {
         Window window = windows[threadIndex];
         window.cpuNanos += iteration.cpuNanos();
         window.workNanos += iteration.workNanos();
+        window.lostNanos += iteration.lostNanos();
         window.iterationCount++;
         if (iteration.endNanos() - window.startNanos < SHORT_WINDOW_NANOS) {
             return false;
@@ -118,13 +128,12 @@ final class ThreadCountPolicy {
     private synchronized boolean evaluateWindow(int threadIndex, Window window, long nowNanos, boolean favorsLatency) {
         int count = threadCount;
         int largerCount = findLargerCount(count);
-        long durationNanos = nowNanos - window.startNanos;
-        lastWorkShares[threadIndex] = (double) window.workNanos / durationNanos;
+        double workShare = (double) window.workNanos / window.getAvailableNanos(nowNanos);
+        lastWorkShares[threadIndex] = workShare;
         peakWorkShare =
                 Math.max(peakWorkShare, Arrays.stream(lastWorkShares, 0, count).sum());
         boolean isFull = largerCount < processorCount
-                && (window.workNanos
-                                > (favorsLatency ? getBusyWorkShare(largerCount) : MIN_FULL_WORK_SHARE) * durationNanos
+                && (workShare > (favorsLatency ? getBusyWorkShare(largerCount) : MIN_FULL_WORK_SHARE)
                         || window.exceeds(MIN_FULL_UTILIZATION, MIN_FULL_ITERATION_NANOS, nowNanos));
         boolean isOverloaded = window.exceeds(MIN_OVERLOADED_UTILIZATION, MIN_OVERLOADED_ITERATION_NANOS, nowNanos);
         if (largerCount > count && window.startNanos - changeNanos >= 0 && (isFull || isOverloaded)) {
@@ -141,7 +150,7 @@ final class ThreadCountPolicy {
                     threadCount,
                     window.cpuNanos / window.iterationCount / 1000,
                     window.workNanos / window.iterationCount / 1000,
-                    durationNanos / window.iterationCount / 1000);
+                    (nowNanos - window.startNanos) / window.iterationCount / 1000);
         }
         return count != threadCount;
     }

@@ -8,6 +8,7 @@ class ThreadCountPolicyTest {
     private long nowNanos = 1_000_000_000;
     private ThreadCountPolicy policy = new ThreadCountPolicy(6, 8, nowNanos);
     private boolean favorsLatency;
+    private long lostMicros;
 
     @Test
     void keepsOneThreadThatIsBusyWithSmallBatches() {
@@ -59,6 +60,27 @@ class ThreadCountPolicyTest {
         runIterations(200, 4_000, 2_000, 1_800);
 
         assertThat(policy.getThreadCount()).isEqualTo(6);
+    }
+
+    @Test
+    void keepsItsThreadsIfTheirWorkWouldNotFitInTheTimeThatFewerGet() {
+        policy = new ThreadCountPolicy(3, 4, nowNanos);
+        policy.setThreadCount(3, nowNanos);
+        lostMicros = 100;
+
+        // The first of two threads would need 80% of the time, and get 75%.
+        runIterations(5_000, 400, 250, 160);
+
+        assertThat(policy.getThreadCount()).isEqualTo(3);
+    }
+
+    @Test
+    void addsAThreadWhenOneIsFullInTheTimeThatItGets() {
+        lostMicros = 100;
+
+        runIterations(30, 400, 300, 270);
+
+        assertThat(policy.getThreadCount()).isEqualTo(2);
     }
 
     @Test
@@ -124,7 +146,7 @@ class ThreadCountPolicyTest {
             for (int thread = 0; thread < policy.getThreadCount(); thread++) {
                 var _ = policy.recordIteration(
                         thread,
-                        new Iteration(nowNanos, cpuMicros * 1000, workMicros * 1000, 0, 0, false),
+                        new Iteration(nowNanos, cpuMicros * 1000, workMicros * 1000, 0, lostMicros * 1000, false),
                         favorsLatency);
             }
         }
