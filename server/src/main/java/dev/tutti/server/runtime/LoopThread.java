@@ -7,8 +7,7 @@ import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
@@ -55,10 +54,18 @@ final class LoopThread {
     private final ThreadProbe probe = new ThreadProbe();
     private final StallDetector stallDetector;
     private final Consumer<Throwable> failureListener;
-    private final List<NettyEventLoop> loops = new ArrayList<>();
+
     private final Queue<NettyEventLoop> arrivingLoops = new ConcurrentLinkedQueue<>();
     private volatile boolean isStopped;
-    private long iterationStartCpuNanos;
+
+    /** An array, since each iteration would otherwise allocate a dozen iterators. */
+    private NettyEventLoop[] loops = {};
+
+    private long sampledCpuNanos;
+
+    /** The time for which the thread has been awake in the iterations since sampledCpuNanos was read. */
+    private long unsampledNanos;
+
     private long workNanos;
     private long firstTaskNanos;
     private long spinNanos;
@@ -139,7 +146,8 @@ final class LoopThread {
 
     /** Hands loop over to target, if this thread runs it. Only a {@link Policy} may call this. */
     void moveLoop(NettyEventLoop loop, LoopThread target) {
-        if (!equals(target) && loops.remove(loop)) {
+        if (!equals(target) && Arrays.asList(loops).contains(loop)) {
+            loops = Arrays.stream(loops).filter(other -> !other.equals(loop)).toArray(NettyEventLoop[]::new);
             loop.getIoLoop().detach();
             if (!target.attachLoop(loop)) {
                 arrivingLoops.add(loop);
@@ -179,8 +187,8 @@ final class LoopThread {
         long durationNanos = nowNanos - recordedNanos - startNanos;
         stallDetector.recordTask(name, nowNanos, durationNanos);
         if (durationNanos > LoopOverruns.THRESHOLD_NANOS) {
-            long cpuNanos = THREADS.getCurrentThreadCpuTime() - iterationStartCpuNanos;
-            overruns.recordOverrun(name, durationNanos, Math.min(durationNanos, cpuNanos));
+            long cpuNanos = THREADS.getCurrentThreadCpuTime() - sampledCpuNanos - unsampledNanos;
+            overruns.recordOverrun(name, durationNanos, Math.clamp(cpuNanos, 0, durationNanos));
             recordedNanos = System.nanoTime() - startNanos;
         }
         return durationNanos;
@@ -200,12 +208,12 @@ final class LoopThread {
             attachArrivingLoops();
         }
         // A socket that another loop has handed over is registered now, and so closed with the others.
-        loops.forEach(loop -> loop.getIoLoop().runDueTasks());
+        Arrays.stream(loops).forEach(loop -> loop.getIoLoop().runDueTasks());
         var _ = poller.shutdownGracefully(0, 0, TimeUnit.SECONDS);
         while (!poller.isTerminated()) {
             poller.runNow();
         }
-        loops.forEach(loop -> loop.getIoLoop().finishTasks());
+        Arrays.stream(loops).forEach(loop -> loop.getIoLoop().finishTasks());
     }
 
     private void runIteration() {
@@ -225,11 +233,9 @@ final class LoopThread {
         flushOutput();
         long backgroundStartNanos = System.nanoTime();
         runBackgroundSteps(backgroundStartNanos);
-        long cpuNanos = THREADS.getCurrentThreadCpuTime();
-        long usedNanos = cpuNanos - iterationStartCpuNanos;
-        long busyNanos = Math.max(0, usedNanos - spunNanos);
-        iterationStartCpuNanos = cpuNanos;
         long endNanos = System.nanoTime();
+        long lostNanos = measureLostNanos(spunNanos + endNanos - startNanos);
+        long busyNanos = Math.max(0, endNanos - startNanos - lostNanos);
         stallDetector.recordIteration(startNanos, endNanos, busyNanos, endNanos - backgroundStartNanos);
         policy.handleIterationEnd(
                 this,
@@ -238,16 +244,33 @@ final class LoopThread {
                         busyNanos,
                         Math.min(workNanos, busyNanos),
                         startNanos - waitStartNanos,
-                        Math.max(0, spunNanos + endNanos - startNanos - usedNanos),
+                        lostNanos,
                         matchesAnyLoop(NettyEventLoop::hasLocalTasks)));
+    }
+
+    /**
+     * Returns the time for which the thread was awake without a processor. Reading its CPU time is a system call, so
+     * short iterations share one, and the last of them is charged with their loss.
+     */
+    private long measureLostNanos(long awakeNanos) {
+        unsampledNanos += awakeNanos;
+        if (unsampledNanos < StallDetector.THRESHOLD_NANOS) {
+            return 0;
+        }
+        long cpuNanos = THREADS.getCurrentThreadCpuTime();
+        long lostNanos = Math.max(0, unsampledNanos - (cpuNanos - sampledCpuNanos));
+        sampledCpuNanos = cpuNanos;
+        unsampledNanos = 0;
+        return lostNanos;
     }
 
     private void attachArrivingLoops() {
         for (NettyEventLoop loop; (loop = arrivingLoops.poll()) != null; ) {
             loop.attach(this);
-            loops.add(loop);
+            loops = Arrays.copyOf(loops, loops.length + 1);
+            loops[loops.length - 1] = loop;
             // What these loops sent each other as foreign tasks precedes what they now send as local ones.
-            loops.forEach(each -> each.takeForeignTasks(true));
+            Arrays.stream(loops).forEach(each -> each.takeForeignTasks(true));
         }
     }
 
@@ -268,7 +291,7 @@ final class LoopThread {
         long startNanos = firstTaskNanos == NO_TIME ? System.nanoTime() : firstTaskNanos;
         long idleNanos = Math.min(delayNanos, startNanos - waitStartNanos);
         long foreignNanos = wakeupNanos;
-        if (foreignNanos != NO_TIME && !loops.isEmpty()) {
+        if (foreignNanos != NO_TIME && loops.length > 0) {
             idleNanos = Math.clamp(foreignNanos - waitStartNanos, 0, idleNanos);
         }
         stallDetector.recordWakeup(waitStartNanos + idleNanos, startNanos);
@@ -324,18 +347,17 @@ final class LoopThread {
     private void runBackgroundSteps(long startNanos) {
         long budgetNanos =
                 Math.max(MIN_BACKGROUND_BUDGET_NANOS, workNanos / WORK_PER_BACKGROUND_RATIO) - backgroundDebtNanos;
-        for (int idleCount = 0; idleCount < loops.size() && System.nanoTime() - startNanos < budgetNanos; ) {
-            nextBackgroundIndex = (nextBackgroundIndex + 1) % loops.size();
-            idleCount = loops.get(nextBackgroundIndex).runBackgroundStep() ? 0 : idleCount + 1;
+        for (int idleCount = 0; idleCount < loops.length && System.nanoTime() - startNanos < budgetNanos; ) {
+            nextBackgroundIndex = (nextBackgroundIndex + 1) % loops.length;
+            idleCount = loops[nextBackgroundIndex].runBackgroundStep() ? 0 : idleCount + 1;
         }
         backgroundDebtNanos = Math.clamp(System.nanoTime() - startNanos - budgetNanos, 0, MAX_BACKGROUND_DEBT_NANOS);
         flushOutput();
     }
 
     private boolean matchesAnyLoop(Predicate<NettyEventLoop> condition) {
-        // An iterator would be allocated here, a dozen times per iteration.
-        for (int index = 0; index < loops.size(); index++) {
-            if (condition.test(loops.get(index))) {
+        for (NettyEventLoop loop : loops) {
+            if (condition.test(loop)) {
                 return true;
             }
         }

@@ -226,6 +226,10 @@ public final class NettyEventLoop implements EventLoop {
         for (int count = 0; count < maxCount && (task = tasks.poll()) != null; count++) {
             durationNanos += thread.runTimed(task, task);
         }
+        if (tasks.isEmpty()) {
+            // This returns to the start of the queue's array, which is in the processor's cache.
+            tasks.clear();
+        }
         return durationNanos;
     }
 }
