@@ -19,10 +19,22 @@ An overridden replica is no such source until it has merged its peers' rows. [Th
 A sole source is now read once instead of twice, but each batch of its ranges needs space for both copies, and a flush.
 Once a table has outlived its grace period, each damaged replica needs its own `trust-disk`, or a replacement.
 
-**Limits.** A discarded row is still lost if both of two sources fail between the check and the snapshot. A sole source's failure has that effect if the
-rebuilding disk had no space for staging, or if its node crashed between the discard and the commit.
-
 **Tests.** `IncompleteSourceTest`.
+
+## Both sources failed after the check
+
+**Found by** a review of that fix. A scenario with three replicas lost a row when both sources were damaged in it after the discard.
+
+**Cause.** With several sources a replica always discarded early, in case a peer would reboot and need to pull it.
+
+**Fix.** It stages the snapshot as beside a sole source. Only while a peer waits for its proof does it check a source and discard early.
+
+**Cost.** Every rebuild after damage or a rollback needs space for both copies of a batch of ranges, and a flush for each batch. It reads its source once instead of twice.
+A peer that reboots at any time of the rebuild waits for a check of the remaining ranges. Neither effect was measured.
+
+**Limits.** A discarded row is still lost if all sources fail before the snapshot, and a peer has rebooted, the disk had no space for staging, or the node crashed between the discard and the commit.
+
+**Tests.** `IncompleteSourceTest.keepsRowsIfBothSourcesAreDamagedDuringRebuild`. `keepsRowsIfBothSourcesAreDamagedAfterOneHasRebooted` is expected to fail.
 
 ## A compaction dropped the rows that were kept
 

@@ -229,16 +229,23 @@ public final class Discarder {
     }
 
     /**
-     * A sole source may fail after it has been verified. With a second one, the replica discards early instead, since no peer's
-     * restart can be confirmed before that.
+     * Sources may fail after one has been verified. If there are several, the replica discards early instead while a peer waits
+     * for the confirmation of its restart, which has to pull this replica.
      */
     private boolean needsStagedSnapshot(RangeReplica replica) {
         return replica.hasOldRows()
-                && replica.getLinks().stream()
-                                .filter(Discarder::mayBeCompleteSource)
-                                .count()
-                        <= 1
+                && (replica.getLinks().stream()
+                                        .filter(Discarder::mayBeCompleteSource)
+                                        .count()
+                                <= 1
+                        || replica.getLinks().stream().noneMatch(Discarder::awaitsConfirmation))
                 && replica.getLinks().stream().noneMatch(linksWithoutStagingSpace::contains);
+    }
+
+    private static boolean awaitsConfirmation(ReplicaLink link) {
+        return link.peer.isReachable()
+                && link.isReportedAs(SourceFlags.WHOLE)
+                && !link.isReportedAs(SourceFlags.READABLE);
     }
 
     /** A link has no flags until its first round. */

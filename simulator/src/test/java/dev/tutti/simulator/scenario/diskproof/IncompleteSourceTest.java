@@ -20,6 +20,7 @@ import dev.tutti.simulator.model.RowCodec;
 import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.simulator.workload.Client;
 import dev.tutti.storage.ReadCallback;
+import dev.tutti.testkit.junit.ExpectedFailure;
 import dev.tutti.testkit.simulation.SimulatedDisk;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -67,6 +68,42 @@ class IncompleteSourceTest {
         scenario.simulation.runFor(SETTLE_TIME);
         trustDisk(second);
         trustDisk(first);
+
+        requireAllRows();
+    }
+
+    @Test
+    void keepsRowsIfBothSourcesAreDamagedDuringRebuild() {
+        startRebuildWithoutPulls();
+
+        damageBothSourcesAndRequireAllRows();
+    }
+
+    @Test
+    @ExpectedFailure("the rows of every replica")
+    void keepsRowsIfBothSourcesAreDamagedAfterOneHasRebooted() {
+        startRebuildWithoutPulls();
+        second.getMachine().losePower();
+        second.start();
+        scenario.simulation.runFor(SETTLE_TIME);
+
+        damageBothSourcesAndRequireAllRows();
+    }
+
+    private void startRebuildWithoutPulls() {
+        startCluster(3, SHORT_GRACE_SECONDS);
+        scenario.simulation
+                .getNetwork()
+                .setDropFilter(message -> message.getRpcMethod().equals("pull.open"));
+        startRebuild(first);
+    }
+
+    private void damageBothSourcesAndRequireAllRows() {
+        corruptBlock(second, 0);
+        corruptBlock(scenario.getNode(2), 0);
+        setMergesBlocked(false);
+        scenario.simulation.runFor(SETTLE_TIME);
+        scenario.cluster.getNodes().forEach(this::trustDisk);
 
         requireAllRows();
     }
@@ -274,6 +311,7 @@ class IncompleteSourceTest {
         ReplicaInspector replicas = scenario.inspectReplicas();
         for (SimulatedNode node : List.of(first, second)) {
             assertThat(keys)
+                    .as("the rows of every replica")
                     .allMatch(
                             key -> replicas.getLiveAtoms(key, node.getNodeId()).size() == 1);
         }
