@@ -2,6 +2,8 @@ package dev.tutti.cql;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.datastax.oss.protocol.internal.ProtocolConstants;
+import com.datastax.oss.protocol.internal.request.Batch;
 import com.datastax.oss.protocol.internal.request.Execute;
 import com.datastax.oss.protocol.internal.request.Prepare;
 import com.datastax.oss.protocol.internal.request.Query;
@@ -32,6 +34,7 @@ import dev.tutti.replication.request.WriteAcknowledgement;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -85,6 +88,20 @@ final class RequestPathBenchmark implements DataService, ClientChannel {
         ByteBuffer position = TestClient.encodeInt(0);
         String select = "SELECT position, track, added_by, note FROM ks.playlist WHERE id = ?";
         byte[] insert = prepare(INSERT + "(?, ?, ?, ?, ?)", id, position, id, id, UTF_8.encode("a short note"));
+        byte[] batch = client.encode(
+                1,
+                new Batch(
+                        ProtocolConstants.BatchType.UNLOGGED,
+                        Collections.nCopies(3, client.prepare(INSERT + "(?, ?, ?, ?, ?)").preparedQueryId),
+                        IntStream.range(0, 3)
+                                .mapToObj(row ->
+                                        List.of(id, TestClient.encodeInt(row), id, id, UTF_8.encode("a short note")))
+                                .toList(),
+                        TestClient.QUORUM,
+                        ProtocolConstants.ConsistencyLevel.SERIAL,
+                        QueryOptions.NO_DEFAULT_TIMESTAMP,
+                        null,
+                        QueryOptions.NO_NOW_IN_SECONDS));
         byte[] pointRead = prepare(select + " AND position = ?", id, position);
         byte[] rangeRead =
                 prepare(select + " AND position >= ? AND position < ?", id, position, TestClient.encodeInt(1));
@@ -95,6 +112,7 @@ final class RequestPathBenchmark implements DataService, ClientChannel {
             measure("prepared SELECT, 1 row", pointRead, 1);
             measure("prepared SELECT, a range", rangeRead, 1);
             measure("prepared SELECT, 50 rows", sliceRead, 50);
+            measure("BATCH of 3 prepared INSERTs", batch, 0);
             measure("INSERT with constants", client.encode(1, new Query(INSERT + "(1, 0, 2, 3, 'a short note')")), 0);
         }
     }
@@ -125,7 +143,7 @@ final class RequestPathBenchmark implements DataService, ClientChannel {
                 (threads.getCurrentThreadAllocatedBytes() - startBytes) / ROUND_COUNT / REQUESTS_PER_ROUND;
         Arrays.sort(nanosPerRequest);
         System.out.printf(
-                "%-26s %5d ns, %5d ns with cold caches, %4d bytes allocated%n",
+                "%-28s %5d ns, %5d ns with cold caches, %4d bytes allocated%n",
                 name, nanosPerRequest[0], measureColdNanos(frame), bytesPerRequest);
     }
 

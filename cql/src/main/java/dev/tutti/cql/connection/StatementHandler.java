@@ -124,17 +124,31 @@ final class StatementHandler {
     private Planner decodeQuery(StatementContext context, ByteReader body) {
         String text = Wire.readLongString(body);
         context.setOptions(QueryOptions.read(body));
-        String keyspaceName = session.getKeyspaceName();
-        return attempt -> executeSimple(attempt, text, keyspaceName);
+        return new SimpleExecution(this, text, session.getKeyspaceName());
     }
 
-    private void executeSimple(StatementAttempt attempt, String text, @Nullable String keyspaceName) {
-        QueryOptions options = attempt.getOptions();
-        compile(
-                attempt,
-                text.length(),
-                () -> statements.bindSimple(text, keyspaceName, options.values(), options.valueNames()),
-                bound -> execute(attempt, text, bound.plan(), bound.values()));
+    private record SimpleExecution(
+            StatementHandler handler, String text, @Nullable String keyspaceName) implements Planner {
+        @Override
+        public void plan(StatementAttempt attempt) {
+            var binding = new SimpleBinding(this, attempt, attempt.getOptions());
+            compile(attempt, text.length(), binding, binding);
+        }
+    }
+
+    /** The compilation of a QUERY, and its continuation. */
+    private record SimpleBinding(SimpleExecution query, StatementAttempt attempt, QueryOptions options)
+            implements Supplier<BoundStatement>, Consumer<BoundStatement> {
+        @Override
+        public BoundStatement get() {
+            return query.handler.statements.bindSimple(
+                    query.text, query.keyspaceName, options.values(), options.valueNames());
+        }
+
+        @Override
+        public void accept(BoundStatement bound) {
+            query.handler.execute(attempt, query.text, bound.plan(), bound.values());
+        }
     }
 
     /** Runs a compilation, off the loop if its text is long, and then the continuation on the loop. */
@@ -192,7 +206,15 @@ final class StatementHandler {
             entries.add(readBatchEntry(body));
         }
         context.setOptions(QueryOptions.readForBatch(body));
-        return attempt -> executeBatch(attempt, type, entries);
+        return new BatchExecution(this, type, entries);
+    }
+
+    private record BatchExecution(StatementHandler handler, BatchType type, List<BatchEntry> entries)
+            implements Planner {
+        @Override
+        public void plan(StatementAttempt attempt) {
+            handler.executeBatch(attempt, type, entries);
+        }
     }
 
     private void executeBatch(StatementAttempt attempt, BatchType type, List<BatchEntry> entries) {
@@ -225,11 +247,27 @@ final class StatementHandler {
                 case TextEntry entry -> textLength += entry.text().length();
             }
         }
-        compile(
-                attempt,
-                textLength,
-                () -> bindTextEntries(entries, bound),
-                all -> BatchPlan.executeAll(attempt, type, all));
+        var binding = new BatchBinding(this, attempt, type, entries, bound);
+        compile(attempt, textLength, binding, binding);
+    }
+
+    /** The compilation of a BATCH request's texts, and its continuation. */
+    private record BatchBinding(
+            StatementHandler handler,
+            StatementAttempt attempt,
+            BatchType type,
+            List<BatchEntry> entries,
+            BoundStatement[] bound)
+            implements Supplier<List<BoundStatement>>, Consumer<List<BoundStatement>> {
+        @Override
+        public List<BoundStatement> get() {
+            return handler.bindTextEntries(entries, bound);
+        }
+
+        @Override
+        public void accept(List<BoundStatement> statements) {
+            BatchPlan.executeAll(attempt, type, statements);
+        }
     }
 
     /** A statement of a BATCH request. */

@@ -24,7 +24,7 @@ public record StatementTemplate(String text, List<Literal> literals) {
      */
     public static @Nullable StatementTemplate extract(String statement) {
         boolean isRead = startsWithWord(statement, 0, "SELECT ");
-        if (!isRead && WRITE_VERBS.stream().noneMatch(verb -> startsWithWord(statement, 0, verb))) {
+        if (!isRead && !isWrite(statement)) {
             return null;
         }
         // Constants among the selectors are part of the result's column names.
@@ -52,6 +52,15 @@ public record StatementTemplate(String text, List<Literal> literals) {
         }
         return new StatementTemplate(
                 template.append(statement, copiedLength, statement.length()).toString(), literals);
+    }
+
+    private static boolean isWrite(String statement) {
+        for (String verb : WRITE_VERBS) {
+            if (startsWithWord(statement, 0, verb)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static boolean startsWithWord(String statement, int offset, String word) {
