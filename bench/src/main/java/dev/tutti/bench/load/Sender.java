@@ -21,16 +21,19 @@ final class Sender implements Runnable {
 
     private static final long MAX_PARK_NANOS = 10_000_000;
 
+    /** The histograms have a fixed size, since one that grows would hold the driver's I/O thread at the first failure. */
+    private static final long MAX_MICROS = Long.MAX_VALUE / 2;
+
     private final OperationSource source;
     private final SessionTail tail;
     private final int senderCount;
     private final long failureMicros;
     private final SplittableRandom random;
     private final AtomicInteger inFlightCount = new AtomicInteger();
-    private final Recorder readMicros = new Recorder(Sample.SIGNIFICANT_DIGITS);
-    private final Recorder writeMicros = new Recorder(Sample.SIGNIFICANT_DIGITS);
-    private final Recorder sendDelayMicros = new Recorder(Sample.SIGNIFICANT_DIGITS);
-    private final Recorder errorMicros = new Recorder(Sample.SIGNIFICANT_DIGITS);
+    private final Recorder readMicros = new Recorder(MAX_MICROS, Sample.SIGNIFICANT_DIGITS);
+    private final Recorder writeMicros = new Recorder(MAX_MICROS, Sample.SIGNIFICANT_DIGITS);
+    private final Recorder sendDelayMicros = new Recorder(MAX_MICROS, Sample.SIGNIFICANT_DIGITS);
+    private final Recorder errorMicros = new Recorder(MAX_MICROS, Sample.SIGNIFICANT_DIGITS);
     private final Map<String, Long> errorCounts = new ConcurrentHashMap<>();
 
     /** Null ends {@link #run}. */

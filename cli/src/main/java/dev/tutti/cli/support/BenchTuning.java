@@ -3,6 +3,7 @@ package dev.tutti.cli.support;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.shaded.guava.common.collect.HashBiMap;
 import dev.tutti.bench.BenchCommand;
+import dev.tutti.bench.client.SessionPool;
 import dev.tutti.server.runtime.ProcessorAffinity;
 import dev.tutti.server.runtime.ThreadPriorities;
 import dev.tutti.server.warmup.ClassPreloader;
@@ -28,6 +29,8 @@ public final class BenchTuning {
     private static final List<String> JDK_REQUEST_PATH =
             List.of("sun.nio.ch.SocketChannelImpl", "java.util.concurrent.CompletableFuture");
 
+    private static final int MAP_CLEARING_COUNT = 1_000;
+
     private BenchTuning() {}
 
     /** Returns at once, and does nothing unless the arguments of {@code tutti} start a benchmark. */
@@ -46,6 +49,18 @@ public final class BenchTuning {
         ClassPreloader.preloadJar(Channel.class, NETTY_CHANNELS.asMatchPredicate());
         ClassPreloader.preloadJar(HashBiMap.class, IN_FLIGHT_MAP.asMatchPredicate());
         JDK_REQUEST_PATH.forEach(ClassPreloader::preloadClass);
+        compileMapClearing();
         ThreadPriorities.demoteJvmWorkers(ProcessorAffinity.NONE);
+    }
+
+    /**
+     * The driver clears a map with a slot for each stream id when a connection fails. Until that loop is optimized,
+     * the I/O threads contend for its profiling counters, for 10 ms each.
+     */
+    private static void compileMapClearing() {
+        var map = HashBiMap.create(SessionPool.MAX_REQUESTS_PER_CONNECTION);
+        for (int count = 0; count < MAP_CLEARING_COUNT; count++) {
+            map.clear();
+        }
     }
 }
