@@ -10,7 +10,7 @@ import dev.tutti.core.runtime.Futures;
 import dev.tutti.core.runtime.Rpc;
 import dev.tutti.replication.convergence.Convergence;
 import dev.tutti.replication.convergence.recovery.NodeDisk;
-import dev.tutti.replication.convergence.state.RangeReplica;
+import dev.tutti.replication.convergence.recovery.ReplicaEligibility;
 import dev.tutti.replication.handover.RollbackHandover;
 import dev.tutti.replication.hints.HintService;
 import dev.tutti.replication.replica.Replica;
@@ -90,20 +90,16 @@ record DataShard(ShardContext context, Replica replica, Coordinator coordinator,
     /** Call this on the shard's loop. */
     List<HeldRanges> listHeldRanges() {
         ClusterMetadata metadata = context.metadata().refresh();
-        int nodeId = context.cluster().getLocalNodeId();
         var held = new ArrayList<HeldRanges>();
         for (KeyspaceMetadata keyspace : metadata.getKeyspaces()) {
             var ranges = new BitSet();
             var rebuildingRanges = new BitSet();
-            // This runs rarely, so each lambda would first be linked on the loop, which takes about a millisecond.
-            for (RangeReplica replica : context.eligibility().listReplicas(keyspace.id())) {
-                int range = replica.range;
-                ranges.set(
-                        range,
-                        keyspace.replicaSets().get(range).isCurrent(nodeId)
-                                && context.eligibility().canRead(keyspace.id(), range));
-                rebuildingRanges.set(range, context.eligibility().isRebuilding(keyspace.id(), range));
-            }
+            ReplicaEligibility eligibility = context.eligibility();
+            eligibility
+                    .streamCurrentRanges(keyspace)
+                    .filter(range -> eligibility.canRead(keyspace.id(), range))
+                    .forEach(ranges::set);
+            eligibility.streamRebuildingRanges(keyspace.id()).forEach(rebuildingRanges::set);
             held.add(new HeldRanges(
                     keyspace.id(), metadata.getEpoch(), ranges.toByteArray(), rebuildingRanges.toByteArray()));
         }

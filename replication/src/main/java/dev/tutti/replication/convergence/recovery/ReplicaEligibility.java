@@ -12,7 +12,6 @@ import dev.tutti.replication.convergence.state.ReplicaState.Step;
 import dev.tutti.replication.convergence.state.ReplicaTable;
 import dev.tutti.replication.convergence.state.SourceFlags;
 import java.util.BitSet;
-import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -175,10 +174,12 @@ public record ReplicaEligibility(ReplicaTable table, RollbackDetector rollbacks)
         return replica != null && replica.hasMark(RebuildMark.UNMERGED);
     }
 
-    /** Returns this shard's replicas of the keyspace. No other range counts for anything. */
-    public List<RangeReplica> listReplicas(int keyspaceId) {
+    /** Returns the shard's ranges that {@link #isRebuilding}. It visits no ready replica. */
+    public IntStream streamRebuildingRanges(int keyspaceId) {
         KeyspaceReplicas keyspace = table.getKeyspace(keyspaceId);
-        return keyspace == null ? List.of() : keyspace.getReplicas();
+        return keyspace == null
+                ? IntStream.empty()
+                : keyspace.streamRanges().filter(range -> !keyspace.isReady(range) && isRebuilding(keyspaceId, range));
     }
 
     /** Returns the shard's ranges of which definition has this node as a current replica. It visits no replica object. */
