@@ -49,3 +49,28 @@ Computing `system.peers` on a worker was built and dropped: the event that remov
 
 - [Adopting an epoch](epoch-adoption.md) and status requests have been shortened since. [Later runs](../measurements/latency-by-event.md) list what remains.
 - Steps of repair take 1 to 3 ms until they are compiled.
+
+## Rare and periodic tasks with data on disk
+
+The two survivors of a headline run at 40,000 operations/s ran different builds, on a machine that other work had slowed by half. The [linker](call-site-linking.md#its-return) removed the cold code.
+
+| Task | Cause | Change | Result |
+|---|---|---|---|
+| Status, up to 5 ms | A profile gave 38% to storage's statistics, and 21% to `countUncovered` | Three background steps. Ranges are counted only during an exclusion | In 30 s of outage, 40 stalls of 120 ms in all without it. With it, five of 24 ms, of which 20 ms were a purge survey |
+| A purge survey, 1 to 7 ms on all shards of all nodes at once, every 30 s | An interpreted loop over the replica objects, by reading; it also runs at each epoch | It reads the column of ranges. So does the list of held ranges, for an exclusion | Not measured by itself |
+| The schema queries of a control connection, 9 to 14 ms | Cold code, and rows that were built again at every epoch | The rows last for a schema version | The linker and the warm-up had already brought them to 2 ms. Not measured by itself |
+| A driver's query for a node that has returned, 5 to 9 ms | Probably the first compilation of that statement | The warm-up compiles its forms repeatedly | Not measured by itself |
+
+Left: an attempt to reconnect to a dead peer takes 1.5 ms each second on each shard. The compaction planner takes 1 to 3 ms every 4 s, and a seal 1.5 ms now and then.
+
+## The client at a kill
+
+The second of the kill was attributed to the driver's I/O threads. Five kills in one run at 30,000 operations/s gave that second a p99 of 43 ms the first time, and of 7 to 10 ms later. So most of it was a first use.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The driver clears a map with a slot per stream id, and the generator asks for 32,000. Six threads ran `Arrays.fill` in profiling code at once | 61 of the 72 samples of 1 ms in the failure's handler | The generator has that loop optimized at its start |
+| The first failure is recorded as 12 s, which made the histograms grow | 3 samples | They have a fixed size |
+| Lambdas and classes of the driver and of Netty | About 25 in the 15 ms after the connections failed | They are linked and loaded at the start |
+
+Two causes remain. The killed process keeps its sockets open for 70 to 180 ms, and the requests that it holds are the slowest of that second. One second later all sessions reconnect and read the ring, with a p99 of 8 to 14 ms.

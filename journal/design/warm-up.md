@@ -113,3 +113,31 @@ The nodes of one run differed in this, and in the [linker](call-site-linking.md#
 | With both; two nodes | 102,000 and 58,000 | About 3.1 s each | 5 to 17 |
 
 The stalls that remain are those of reads from the disk, which the scratch cluster finds in the page cache. Making it read the disk would delay the logs on that disk.
+
+If the load arrives at once, nothing is gained. These are cold starts with data in memory under 70,000 operations/s, from a generator that was cold too. The builds alternated on a busy machine.
+
+| Build | Failed requests in two runs | p99 below 100 ms after, s |
+|---|---|---|
+| b57029c0 | 131,000 and 73,000 | 10 and 8 |
+| With the linker and this warm-up | 42,000 and 126,000 | 6 and 8 |
+| The same, and the compilers keep all processors until they are idle. Dropped | 61,000 and 62,000 | 8 and 10 |
+
+## Four processors and a catch-up
+
+A returning node's warm-up always met its timeout, in one run after only 5,100 requests, and the node's loops then queued for 14 s. The threads' times showed why. The rehearsals took a whole processor, mostly for anti-entropy at
+ten times its usual rate. The real replica took two. One optimizing thread got a third of a processor, and the JVM never started the second. It counts free memory for that decision, and the page cache had filled the control group;
+that cause is a guess.
+
+One node was killed and restarted at once, five times in one run at 30,000 operations/s with data on disk, on a busy machine. Each line is one restart. The port opened after 25 s each time.
+
+| Rehearsals | Optimizing threads | Scratch loops' priority | Requests of the warm-up | Stalls of the shards after the port opened, ms: first 2 s; next 8 s |
+|---|---|---|---|---|
+| Yes | As the JVM chooses | Normal | 10,300 | 1,250; about 1,800, without one stall of the disk |
+| Yes | Two | Low | 3,300 | 830; 880 |
+| No | Two | Low | 21,400 | 660; 180 |
+| No | Three | Low | 19,400 | 350; 330 |
+| **No** | **Two** | **Normal** | 48,000 | 240; 210 |
+
+So such a node omits the rehearsals. The linker has taken over their main job. Its scratch cluster then has 64 ranges, larger memtables and the usual ticks.
+The clients' p99 of single seconds did not tell the variants apart. The warm-up still meets its timeout, and the compiler is busy for over 10 s after it.
+`HeapPageCollapser` took 6 to 8 s of processor time in the same 25 s, and the preloader 3 to 5 s.

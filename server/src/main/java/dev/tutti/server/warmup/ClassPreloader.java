@@ -29,7 +29,7 @@ public final class ClassPreloader {
     private static final String CLASS_SUFFIX = ".class";
 
     /** With fewer processors, linking would take more than a second from the node's recovery and its catch-up. */
-    private static final int MIN_LINKING_PROCESSOR_COUNT = 4;
+    static final int MIN_LINKING_PROCESSOR_COUNT = 4;
 
     private static final Optional<CallSiteLinker> LINKER =
             Runtime.getRuntime().availableProcessors() >= MIN_LINKING_PROCESSOR_COUNT

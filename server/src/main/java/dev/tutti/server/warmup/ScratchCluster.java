@@ -43,28 +43,30 @@ final class ScratchCluster implements AutoCloseable {
     /** The JVM compiles a method after 200 calls, and checks the count at every 128th. */
     private static final int STATUS_REQUEST_COUNT = 300;
 
-    /**
-     * Flushes, compactions, cache misses and a catch-up occur within seconds. There are enough ranges for the code that
-     * runs per range to be compiled.
-     */
+    /** Flushes, compactions and cache misses occur within seconds. */
     private static final Map<String, String> SETTINGS = Map.ofEntries(
             Map.entry("seeds", ADDRESSES.getFirst()),
             Map.entry("cluster.auto_found", "true"),
             Map.entry("dedicated_processors", "false"),
-            Map.entry("cluster.range_count", "512"),
+            Map.entry("cluster.range_count", "64"),
             Map.entry("cluster.max_clock_offset", "300ms"),
             // Warm-up must go on while its threads are starved, or the wall clock is stepped.
             Map.entry("cql.max_timestamp_lead", "24h"),
             Map.entry("cql.max_timestamp_lag", "24h"),
-            Map.entry("anti_entropy.tick_interval", "50ms"),
-            Map.entry("anti_entropy.seal_margin", "400ms"),
-            Map.entry("anti_entropy.audit_period", "1m"),
-            Map.entry("anti_entropy.transfer.min_ingest_size", "1KiB"),
             Map.entry("hints.max_size", "1MiB"),
-            Map.entry("storage.memtable_size", "256KiB"),
+            Map.entry("storage.memtable_size", "1MiB"),
             Map.entry("storage.partition_cache_size", "2MiB"),
             Map.entry("storage.index_cache_size", "1MiB"),
             Map.entry("storage.log_segment_size", "1MiB"));
+
+    /** A catch-up occurs within seconds too. There are enough ranges for the code that runs per range to be compiled. */
+    private static final Map<String, String> REHEARSAL_SETTINGS = Map.of(
+            "cluster.range_count", "512",
+            "anti_entropy.tick_interval", "50ms",
+            "anti_entropy.seal_margin", "400ms",
+            "anti_entropy.audit_period", "1m",
+            "anti_entropy.transfer.min_ingest_size", "1KiB",
+            "storage.memtable_size", "256KiB");
 
     private record Node(String address, NodeStack stack, CompletableFuture<NodeStack.Services> startup) {
         void closeStorage() {
@@ -76,15 +78,15 @@ final class ScratchCluster implements AutoCloseable {
 
     private final Path directory;
     private final Configuration realConfiguration;
-    private final boolean isLowPriority;
+    private final WarmUpPlan plan;
     private final int internodePort = findFreePort();
     private final ClusterCredentials credentials;
     private final List<Node> nodes = new ArrayList<>();
     private final List<PipelinedClient> clients = new ArrayList<>();
 
     /** @param directory deleted now and on close */
-    ScratchCluster(Path directory, Configuration realConfiguration, boolean isLowPriority) throws IOException {
-        this.isLowPriority = isLowPriority;
+    ScratchCluster(Path directory, Configuration realConfiguration, WarmUpPlan plan) throws IOException {
+        this.plan = plan;
         this.directory = directory;
         this.realConfiguration = realConfiguration;
         credentials = new ClusterCredentials(directory.resolve("credentials"));
@@ -154,7 +156,7 @@ final class ScratchCluster implements AutoCloseable {
         var stack = new NodeStack("warm-up", configureNode(address), startup::completeExceptionally);
         nodes.add(new Node(address, stack, startup));
         stack.disableMarker();
-        if (isLowPriority) {
+        if (plan == WarmUpPlan.LOW_PRIORITY) {
             stack.demoteLoops();
         }
         var _ = stack.startServices(new ScratchFileSystem(), directory.resolve(address), _ -> {})
@@ -166,12 +168,15 @@ final class ScratchCluster implements AutoCloseable {
     private Configuration configureNode(String address) {
         SecuritySettings security = realConfiguration.security();
         var values = new HashMap<>(SETTINGS);
+        if (plan.hasRehearsals()) {
+            values.putAll(REHEARSAL_SETTINGS);
+        }
         values.put("listen_address", address);
         values.put("rack", address);
         // A short interval speeds up the start, but loops that wait for a busy CPU would miss it.
         values.put(
                 "cluster.probe_interval",
-                isLowPriority && Runtime.getRuntime().availableProcessors() < 4 ? "1s" : "300ms");
+                plan == WarmUpPlan.LOW_PRIORITY && Runtime.getRuntime().availableProcessors() < 4 ? "1s" : "300ms");
         values.put(
                 "shards", Integer.toString(Math.min(2, realConfiguration.node().getEffectiveShardCount())));
         values.put("internode.port", Integer.toString(internodePort));

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Has the JIT compiler compile the request path before clients arrive, by running a {@link SyntheticLoad} on a {@link
- * ScratchCluster}. Meanwhile one of its nodes fails and returns, and another joins, so that the real events neither
+ * ScratchCluster}. In most {@link WarmUpPlan plans}, one of its nodes meanwhile fails and returns, and another joins, so that the real events neither
  * link nor interpret that code on the loop.
  * See journal/design/warm-up.md.
  */
@@ -46,6 +46,9 @@ public final class WarmUp {
     /** The share of the timeout for a node without clients, which needs only the rehearsals. */
     private static final double IDLE_TIMEOUT_SHARE = 0.4;
 
+    /** With fewer, a node that catches up has no time for both the rehearsals and the compilation of the request path. */
+    private static final int MIN_FULL_PLAN_PROCESSOR_COUNT = 6;
+
     /** Long enough for the scratch nodes to take the missed writes for a backlog. */
     private static final long OUTAGE_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
 
@@ -59,6 +62,18 @@ public final class WarmUp {
     public record Demand(double requestsPerSecond, boolean isJoining) {
         public boolean needsCompiledCode() {
             return requestsPerSecond >= MIN_REQUESTS_PER_SECOND || (isJoining && requestsPerSecond > 0);
+        }
+
+        WarmUpPlan choosePlan(int processorCount) {
+            if (!needsCompiledCode()) {
+                return WarmUpPlan.REHEARSALS;
+            } else if (isJoining) {
+                return WarmUpPlan.LOW_PRIORITY;
+            }
+            return processorCount >= ClassPreloader.MIN_LINKING_PROCESSOR_COUNT
+                            && processorCount < MIN_FULL_PLAN_PROCESSOR_COUNT
+                    ? WarmUpPlan.REQUESTS
+                    : WarmUpPlan.FULL;
         }
     }
 
@@ -97,8 +112,7 @@ public final class WarmUp {
         LOGGER.info("Warming up on a scratch cluster before opening the client port");
         return runScratchCluster(
                 configuration,
-                demand.isJoining() && demand.needsCompiledCode(),
-                demand.needsCompiledCode(),
+                demand.choosePlan(Runtime.getRuntime().availableProcessors()),
                 deadlineNanos,
                 scratchDirectory,
                 isCancelled);
@@ -118,27 +132,23 @@ public final class WarmUp {
         if (!isUnneeded.getAsBoolean()) {
             LOGGER.info("Warming up on a scratch cluster until the clients' load arrives");
             long deadlineNanos = System.nanoTime() + configuration.node().warmUpTimeoutNanos();
-            var _ = runScratchCluster(configuration, true, true, deadlineNanos, scratchDirectory, isUnneeded);
+            var _ = runScratchCluster(
+                    configuration, WarmUpPlan.LOW_PRIORITY, deadlineNanos, scratchDirectory, isUnneeded);
         }
     }
 
     private static long runScratchCluster(
             Configuration configuration,
-            boolean isLowPriority,
-            boolean needsCompiledCode,
+            WarmUpPlan plan,
             long deadlineNanos,
             Path scratchDirectory,
             BooleanSupplier isCancelled) {
         BooleanSupplier isOver = () -> isCancelled.getAsBoolean() || hasPassed(deadlineNanos);
-        try (var cluster = new ScratchCluster(scratchDirectory, configuration, isLowPriority)) {
+        try (var cluster = new ScratchCluster(scratchDirectory, configuration, plan)) {
             var load = new SyntheticLoad(cluster.start(deadlineNanos));
             long requestCount = load.runBatches();
-            load.removeClient(cluster.failNode());
-            cluster.requestStatusRepeatedly();
-            requestCount += runLoad(load, OUTAGE_NANOS, isOver);
-            requestCount += isOver.getAsBoolean() ? 0 : runLoadUntil(load, cluster.restartNode(), isOver);
-            requestCount += isOver.getAsBoolean() ? 0 : runLoadUntil(load, cluster.addNode(), isOver);
-            requestCount += needsCompiledCode ? runUntilCompiled(load, requestCount, isOver) : 0;
+            requestCount += plan.hasRehearsals() ? rehearseEvents(cluster, load, isOver) : 0;
+            requestCount += plan.waitsForCompiler() ? runUntilCompiled(load, requestCount, isOver) : 0;
             LOGGER.info("Warmed up with {} requests", requestCount);
             return requestCount;
         } catch (TimeoutException _) {
@@ -149,6 +159,15 @@ public final class WarmUp {
             Thread.currentThread().interrupt();
         }
         return 0;
+    }
+
+    private static long rehearseEvents(ScratchCluster cluster, SyntheticLoad load, BooleanSupplier isOver)
+            throws IOException, InterruptedException, ExecutionException {
+        load.removeClient(cluster.failNode());
+        cluster.requestStatusRepeatedly();
+        long requestCount = runLoad(load, OUTAGE_NANOS, isOver);
+        requestCount += isOver.getAsBoolean() ? 0 : runLoadUntil(load, cluster.restartNode(), isOver);
+        return requestCount + (isOver.getAsBoolean() ? 0 : runLoadUntil(load, cluster.addNode(), isOver));
     }
 
     private static boolean hasPassed(long deadlineNanos) {

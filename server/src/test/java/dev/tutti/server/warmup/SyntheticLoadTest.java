@@ -20,7 +20,7 @@ class SyntheticLoadTest {
     @Test
     void serverAcceptsEveryStatementInEveryForm(@TempDir Path directory) throws Exception {
         Configuration configuration = Configuration.load(null, Map.of("shards", "1"));
-        try (var cluster = new ScratchCluster(directory.resolve("scratch"), configuration, true)) {
+        try (var cluster = new ScratchCluster(directory.resolve("scratch"), configuration, WarmUpPlan.REQUESTS)) {
             List<PipelinedClient> clients = cluster.start(System.nanoTime() + TimeUnit.MINUTES.toNanos(2));
             var _ = new SyntheticLoad(clients);
             PipelinedClient client = clients.getFirst();
