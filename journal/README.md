@@ -107,6 +107,7 @@
 - [Query tracing](design/tracing.md)
 - [Monitoring that tells the truth](design/truthful-monitoring.md)
 - [Checking a TTL write's clock at the replicas](design/ttl-clock-check.md)
+- [The CPU of a read that misses the caches](design/uncached-reads.md)
 - [Which rollbacks and clock errors no node can detect](design/undetectable-faults.md)
 - [Upgrades without a stop](design/upgrades.md)
 - [Frozen user-defined types](design/user-defined-types.md)
