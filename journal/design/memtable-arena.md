@@ -29,3 +29,8 @@ Each write has one lookup. "Other threads" are mostly the collector. The changes
 
 The write itself is no faster. Earlier pairs, on different processors and with the filter among the prefetched loads, ranged from 30% faster to 50% slower.
 A lookup that finds its partition is 7 to 25% slower, but such a partition is usually served by the partition cache, which comes first.
+
+## A suspected leak
+
+A storage test's heap had grown by about 10 MB across a flush. Twelve rounds of that test's writes and flush left 337 or 338 MB each time, so nothing accumulates.
+The heap grew only across the first flush, in which the log prepared a fifth segment of 8 MiB. The simulated disk keeps its files in the heap.

@@ -51,6 +51,18 @@ The machine was overloaded by other work, and each run is a single one, so the c
 One more round trip between nodes, for the statements that are checked. Ordinary writes, and increments and conditions of the other drivers, do not take it.
 A suspected repetition is not applied even if its first attempt was not either. An equal statement takes 100 ms longer.
 
+Two clusters of three nodes and one Python client shared two busy processors, with the data in memory. The client alternated between them, with QUORUM writes of distinct keys. Cells are three runs, the first of which still warmed up.
+
+| | e44a114f | b57029c0, with the detection |
+|---|---|---|
+| Median increment, one at a time, ms | 4.6, 4.0, 3.9 | 5.0, 4.6, 4.4 |
+| Median plain update, as a control | 3.9, 3.8, 3.3 | 4.1, 3.7, 3.3 |
+| Increments/s with 32 in flight | 1,470, 1,407, 1,933 | 1,092, 1,446, 1,915 |
+| CPU of the shards and logs per increment, µs | 654, 660, 490 | 947, 737, 539 |
+| The same per plain update | 494, 348, 355 | 426, 336, 369 |
+
+So an increment takes 9 to 16% longer, and about 10% more CPU once the nodes are warm. The round cannot overlap the write, which must not start before it ends, so the cost stays.
+
 ## What it cannot detect
 
 | Case | Why |

@@ -51,6 +51,21 @@ The rules for stalls were compared by replaying the recorded durations. Cells ar
 
 The interval is now the greater of the two terms, and no longer their sum, so a term below 400 µs costs concurrent writers nothing. The gain per stall rose from 1/256 to 1/192, which keeps the stalls of the modelled capped disk below 10 ms.
 
+## Result
+
+A second run alternated the former and the new pacer every 2 s, at 45,000 operations/s on a machine that was still overloaded. Latencies are the medians of 7 to 12 windows each. The last column is the time from a random instant to the end of the next sync that starts.
+
+| Phase; pacer | Write p50, ms | Write p99, ms | Read p50, ms | Time to durability, p50; p90; p99 in ms |
+|---|---|---|---|---|
+| Healthy; former | 2.73 | 9.0 | 1.18 | 1.84; 4.7; 7.8 |
+| Healthy; new | 2.42 | 9.3 | 1.20 | 1.40; 4.8; 8.2 |
+| Outage; former | 2.50 | 8.7 | 1.18 | 1.26; 2.2; 5.0 |
+| Outage; new | 2.02 | 8.0 | 1.19 | 0.84; 1.9; 4.7 |
+| Catch-up; former | 2.80 | 16.5 | 1.42 | 1.37; 3.2; disturbed by the restart |
+| Catch-up; new | 2.30 | 11.8 | 1.32 | 1.06; 2.9; 8.5 |
+
+The typical write gains 0.3 to 0.5 ms, and reads lose nothing. **No gain of the p99 is shown.** On that disk it was the rest of one sync and the whole of the next, which together pass the queue of reads four to six times.
+
 | Not built | Why |
 |---|---|
 | Two frames in flight | It would remove the wait for the previous sync. But recovery takes an invalid frame before a valid one for damage, and telling that from a torn pair needs a new format |

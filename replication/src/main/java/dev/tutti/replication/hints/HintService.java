@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -55,6 +56,7 @@ public final class HintService {
     private final long maxOutageNanos;
 
     private final Map<Endpoint, Delivery> deliveries = new HashMap<>();
+    private final Function<Endpoint, Delivery> deliveryFactory = Delivery::new;
     private final Reusable<RowMerger> merger = new Reusable<>(RowMerger::new);
     private final long[] missedCounts = new long[HintCause.values().length];
     private long storedBytes;
@@ -80,7 +82,7 @@ public final class HintService {
             droppedCount++;
             return;
         }
-        deliveries.computeIfAbsent(target, Delivery::new).add(mutation);
+        deliveries.computeIfAbsent(target, deliveryFactory).add(mutation);
     }
 
     public long getStoredBytes() {
