@@ -5,7 +5,8 @@ import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
 
 /**
- * Atoms of one partition that become visible together.
+ * Atoms of one partition that become visible together. A method that takes an {@link AtomCursor} uses it as scratch space,
+ * which spares the write path its allocation.
  *
  * @param rows a row list; see {@link RowCursor}. Immutable once the coordinator has sent it.
  */
@@ -18,25 +19,28 @@ public record Mutation(PartitionKey key, byte[] rows) {
      * or the rows lose canonical form.
      */
     public Times assignHlcTime(long hlcTime) {
-        return visitTimes(true, hlcTime, false);
+        return visitTimes(true, hlcTime, false, new AtomCursor());
     }
 
     /** Like {@link #assignHlcTime}, but raises minHlcTime to a {@linkplain HlcTimes reserved time} if the timestamps are mixed. */
-    public Times assignMarkedHlcTime(long minHlcTime) {
-        return visitTimes(true, minHlcTime, true);
+    public Times assignMarkedHlcTime(long minHlcTime, AtomCursor atom) {
+        return visitTimes(true, minHlcTime, true, atom);
     }
 
     /** @throws dev.tutti.core.bytes.MalformedDataException if rows cannot be parsed */
     public Times computeTimes() {
-        return visitTimes(false, 0, false);
+        return computeTimes(new AtomCursor());
     }
 
-    private Times visitTimes(boolean assignsHlcTime, long newHlcTime, boolean marksMixedWrite) {
+    public Times computeTimes(AtomCursor atom) {
+        return visitTimes(false, 0, false, atom);
+    }
+
+    private Times visitTimes(boolean assignsHlcTime, long newHlcTime, boolean marksMixedWrite, AtomCursor atom) {
         long minTimestamp = Long.MAX_VALUE;
         long maxTimestamp = Long.MIN_VALUE;
         long minHlcTime = Long.MAX_VALUE;
         long maxHlcTime = Long.MIN_VALUE;
-        var atom = new AtomCursor();
         for (RowCursor row = new RowCursor().reset(rows); row.next(); ) {
             for (boolean hasAtom = atom.reset(row).next(); hasAtom; hasAtom = atom.nextDistinct()) {
                 if (assignsHlcTime) {
@@ -72,7 +76,10 @@ public record Mutation(PartitionKey key, byte[] rows) {
     }
 
     public boolean hasExpiringAtom() {
-        var atom = new AtomCursor();
+        return hasExpiringAtom(new AtomCursor());
+    }
+
+    public boolean hasExpiringAtom(AtomCursor atom) {
         for (RowCursor row = new RowCursor().reset(rows); row.next(); ) {
             for (boolean hasAtom = atom.reset(row).next(); hasAtom; hasAtom = atom.nextDistinct()) {
                 if (atom.expirySeconds() != Atoms.NO_EXPIRY) {

@@ -9,13 +9,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RowOrderTest {
     @Test
     void acceptsAscendingRowsAndCells() {
-        assertThat(RowOrder.isAscending(encodeRows("1:2,3,4 2:2 3:3,4"))).isTrue();
+        assertThat(new RowOrder().isAscending(encodeRows("1:2,3,4 2:2 3:3,4"))).isTrue();
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"2:2 1:2", "1:2 1:3", "1:2 3:2 2:2", "1:3,2", "1:2 2:2,3,3"})
     void rejectsDescendingOrRepeatedRowsAndCells(String rows) {
-        assertThat(RowOrder.isAscending(encodeRows(rows))).isFalse();
+        assertThat(new RowOrder().isAscending(encodeRows(rows))).isFalse();
     }
 
     /** Each row is its clustering byte, a colon and its column ids. */

@@ -5,6 +5,7 @@ import dev.tutti.cluster.schema.CoordinatorTimestamps;
 import dev.tutti.cluster.time.ClusterClock;
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.data.AtomCursor;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
@@ -12,6 +13,7 @@ import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.RowOrder;
 import dev.tutti.core.memory.MemoryPool;
 import dev.tutti.core.memory.Reservation;
+import dev.tutti.core.memory.Reusable;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.MessageType;
 import dev.tutti.replication.ShardContext;
@@ -66,6 +68,8 @@ public final class ReplicaServer {
 
     private final CoordinatorTimestamps coordinatorTimestamps;
     private final ByteWriter message = new ByteWriter();
+    private final Reusable<RowOrder> rowOrder = new Reusable<>(RowOrder::new);
+    private final Reusable<AtomCursor> atomCursor = new Reusable<>(AtomCursor::new);
     private final DeferredRequests deferredRequests;
 
     /** The last epoch whose fetch no request waited for. If that fetch failed, gossip delivers the epoch. */
@@ -130,7 +134,7 @@ public final class ReplicaServer {
         Fence fence = readFence(payload);
         int byteCount = payload.remaining();
         Mutation mutation = Mutation.readFrom(payload);
-        if (!RowOrder.isAscending(mutation.rows())) {
+        if (!rowOrder.get().isAscending(mutation.rows())) {
             LOGGER.error("Refused a write from {}: its rows or cells are out of order", sender);
             responder.respond(ReplicaStatus.STORAGE_FAILED, 0);
             return;
@@ -141,7 +145,7 @@ public final class ReplicaServer {
         if (payload.hasRemaining() && !checkClock(payload.readLong(), responder)) {
             return;
         }
-        Mutation.Times times = raiseMinTimestamp(mutation.computeTimes(), completeHlcTime);
+        Mutation.Times times = raiseMinTimestamp(mutation.computeTimes(atomCursor.get()), completeHlcTime);
         // The HLC time stands for the request's timestamp where USING TIMESTAMP has backdated the atoms.
         long requestMicros = Math.max(times.minTimestamp(), times.maxHlcTime());
         if (!coordinatorTimestamps.admitWrite(sender.address(), mutation.key().tableId(), requestMicros)) {

@@ -1,7 +1,9 @@
 package dev.tutti.replication.request.write;
 
 import dev.tutti.cluster.time.RequestTime;
+import dev.tutti.core.data.AtomCursor;
 import dev.tutti.core.data.Mutation;
+import dev.tutti.core.memory.Reusable;
 import dev.tutti.replication.hints.HintService;
 import dev.tutti.replication.replica.ReplicaResponder;
 import dev.tutti.replication.request.ClockDependency;
@@ -26,6 +28,7 @@ public final class WriteCoordinator {
     final CoordinatorContext context;
     final HintService hints;
     final HybridLogicalClock hybridLogicalClock;
+    final Reusable<AtomCursor> atomCursor = new Reusable<>(AtomCursor::new);
     long inFlightBytes;
 
     private final RequestSettings settings;

@@ -40,7 +40,8 @@ sealed class WriteRequest extends CoordinatedRequest<WriteAcknowledgement>
         this.clockDependency = clockDependency;
         this.writes = writes;
         this.mutation = mutation;
-        needsCurrentTime = clockDependency == ClockDependency.VALUE || mutation.hasExpiringAtom();
+        needsCurrentTime =
+                clockDependency == ClockDependency.VALUE || mutation.hasExpiringAtom(writes.atomCursor.get());
     }
 
     @Override
@@ -73,7 +74,7 @@ sealed class WriteRequest extends CoordinatedRequest<WriteAcknowledgement>
         // Storage and hints may still hold the rows of an earlier attempt.
         Mutation timedMutation =
                 wasSent ? new Mutation(mutation.key(), mutation.rows().clone()) : mutation;
-        Mutation.Times times = getCheckedTimes(timedMutation.assignMarkedHlcTime(hlcTime));
+        Mutation.Times times = getCheckedTimes(timedMutation.assignMarkedHlcTime(hlcTime, writes.atomCursor.get()));
         if (table.gracePolicy().isBackdated(times.minTimestamp(), times.maxHlcTime()) && !isReplay()) {
             return new RequestFailure.Invalid(
                     "timestamp " + times.minTimestamp() + " is older than the grace period of table " + table.name()
