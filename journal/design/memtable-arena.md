@@ -30,6 +30,13 @@ Each write has one lookup. "Other threads" are mostly the collector. The changes
 The write itself is no faster. Earlier pairs, on different processors and with the filter among the prefetched loads, ranged from 30% faster to 50% slower.
 A lookup that finds its partition is 7 to 25% slower, but such a partition is usually served by the partition cache, which comes first.
 
+## The rest of a write's allocation
+
+Cursors were 30% of what the write path allocated, because the compiler does not inline the decoding of an atom. The coordinator, the replica's server and the memtable now reuse theirs.
+The log also keeps its list of open segments between frames. With 4,000 writes/s on three nodes, the write path's stacks allocated 1,320 bytes per write and node on commit b57029c0, and 890 with these changes and the slabs.
+Each figure is one sampled profile of 15 s, and the second build also had other work on the path. **The goal of half is missed.** No remaining site has a tenth, and the CPU time outside the memtable was not reduced measurably.
+`RecentWrites` still keeps four objects for each of a shard's last 8,192 writes.
+
 ## A suspected leak
 
 A storage test's heap had grown by about 10 MB across a flush. Twelve rounds of that test's writes and flush left 337 or 338 MB each time, so nothing accumulates.

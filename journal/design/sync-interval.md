@@ -69,7 +69,7 @@ The typical write gains 0.3 to 0.5 ms, and reads lose nothing. **No gain of the 
 | Not built | Why |
 |---|---|
 | Two frames in flight | It would remove the wait for the previous sync. But recovery takes an invalid frame before a valid one for damage, and telling that from a torn pair needs a new format |
-| A direct write, and then a sync of another, clean file, to skip the inode | It flushes the device on ext4, but no file system promises that |
+| A direct write, and then a sync of another, clean file, to skip the inode | It flushes the device on ext4, but no file system promises that. In a probe with three writers, alternating every 0.5 s, it left the median time to durability unchanged. The p99 fell from 2.3 to 1.7 ms beside 22,500 reads/s, and from 5.2 to 4.4 ms beside 45,000, in one run of 12 s each |
 | Encoding records on the shard | It would save the log's thread a few cache misses per record, about 5 µs per frame |
 
 ## Cost
