@@ -87,7 +87,7 @@ sealed class FetchAttempt extends ReadAttempt permits ConfirmingFetchAttempt {
     void complete() {
         long nowNanos = context.shard.getMonotonicNanos();
         if (!read.isPaced()) {
-            context.hedgePolicy.recordRead(nowNanos - startNanos);
+            recordLatency(nowNanos);
         }
         if (!read.acceptReplicas(route, getSucceededMask())) {
             return;

@@ -31,6 +31,11 @@ abstract class ReadAttempt extends Attempt {
     /** The replicas that lacked a recent write. Others are asked before them. */
     int laggingMask;
 
+    /** The replicas that were awaited when {@link SourceHedgeLimiter} let the attempt hedge. */
+    private int bypassedMask;
+
+    private boolean isAwaitingHedgeCredit;
+
     ReadAttempt(
             ReadRequest read,
             Route route,
@@ -94,6 +99,11 @@ abstract class ReadAttempt extends Attempt {
                     read.recordWatermark(route, detail);
                 }
                 handleAnswer(slot, status, result);
+                if (isAwaitingHedgeCredit && isActive() && getSucceededMask() != 0) {
+                    // Now only a second answer is late, which a further replica can usually give from memory.
+                    isAwaitingHedgeCredit = false;
+                    var _ = tryAskSpareReplica(false, context.shard.getMonotonicNanos());
+                }
             }
             case STALE_METADATA -> retryAtEpoch(slot, detail);
             case EXCEEDS_RESERVATION -> {
@@ -164,13 +174,44 @@ abstract class ReadAttempt extends Attempt {
         for (int mask = getAwaitedMask() & route.remoteMask; mask != 0; mask &= mask - 1) {
             route.getFirstPeer(mask).recordLateOrRefusedRequest(nowNanos);
         }
-        int spareMask = policy.getUsefulMask(getSucceededMask()) & getIdleMask() & aliveMask;
-        if (spareMask != 0
-                && (isOverdue || (mayAnswerSooner(spareMask, nowNanos) && context.hedgePolicy.tryAcquireHedge()))) {
-            read.reads.hedgedReadCount++;
-            markAwaitedSlow();
-            askReplicas(nowNanos);
+        if (isOverdue || getSucceededMask() != 0) {
+            var _ = tryAskSpareReplica(isOverdue, nowNanos);
+        } else if (getSpareMask() != 0) {
+            isAwaitingHedgeCredit = true;
+            read.reads.sourceHedges.requestHedge(getId());
         }
+    }
+
+    /** Returns whether a further replica was asked in place of those that should have returned rows. */
+    final boolean tryHedgeSource() {
+        // The local replica may complete the attempt inline.
+        bypassedMask = getAwaitedMask();
+        boolean hasHedged = tryAskSpareReplica(false, context.shard.getMonotonicNanos());
+        bypassedMask = hasHedged ? bypassedMask : 0;
+        isAwaitingHedgeCredit = !hasHedged;
+        return hasHedged;
+    }
+
+    private boolean tryAskSpareReplica(boolean isOverdue, long nowNanos) {
+        int spareMask = getSpareMask();
+        if (spareMask == 0
+                || !(isOverdue || (mayAnswerSooner(spareMask, nowNanos) && context.hedgePolicy.tryAcquireHedge()))) {
+            return false;
+        }
+        read.reads.hedgedReadCount++;
+        markAwaitedSlow();
+        askReplicas(nowNanos);
+        return true;
+    }
+
+    private int getSpareMask() {
+        return policy.getUsefulMask(getSucceededMask()) & getIdleMask() & aliveMask;
+    }
+
+    /** Call this once the attempt has a quorum. */
+    final void recordLatency(long nowNanos) {
+        context.hedgePolicy.recordRead(nowNanos - startNanos);
+        read.reads.sourceHedges.recordRead((bypassedMask & ~getSucceededMask()) != 0);
     }
 
     /** A cold, stale, unresponsive or bootstrapping replica would add load and answer later than the slow one. */

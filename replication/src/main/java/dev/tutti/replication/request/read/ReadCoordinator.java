@@ -13,6 +13,7 @@ import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.ReplicaBinding;
 import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
+import dev.tutti.replication.request.attempt.AttemptTable;
 import dev.tutti.replication.request.attempt.CoordinatorContext;
 import dev.tutti.replication.request.clock.ExpiryGuard;
 import java.util.EnumMap;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReadCoordinator {
     final CoordinatorContext context;
     final Reusable<Reconciler> reconciler = new Reusable<>(Reconciler::new);
+    final SourceHedgeLimiter sourceHedges;
     final long boundSkewMicros;
     long hedgedReadCount;
     long repairedReadCount;
@@ -42,6 +44,7 @@ public final class ReadCoordinator {
         this.context = context;
         timeService = context.shard.cluster().getTimeService();
         boundSkewMicros = context.shard.convergence().getSummarizer().getBoundSkewMicros();
+        sourceHedges = new SourceHedgeLimiter(context.shard.loop(), new ActiveAttempts(context.attempts));
         var batcher = new ReadBatcher(context.shard.loop(), this::prepareBatch);
         guardedReads = new ReadCoalescer(
                 batcher,
@@ -105,6 +108,18 @@ public final class ReadCoordinator {
             callback.onFailure(RequestFailure.NotCoordinating.UNTRUSTED_CLOCK);
         } else {
             new ReadRequest(this, command, rangeScan, binding, consistency, time, callback).start();
+        }
+    }
+
+    private record ActiveAttempts(AttemptTable table) implements SourceHedgeLimiter.Attempts {
+        @Override
+        public boolean needsHedge(long attemptId) {
+            return table.get(attemptId) instanceof ReadAttempt attempt && attempt.getSucceededMask() == 0;
+        }
+
+        @Override
+        public boolean tryHedge(long attemptId) {
+            return table.get(attemptId) instanceof ReadAttempt attempt && attempt.tryHedgeSource();
         }
     }
 
