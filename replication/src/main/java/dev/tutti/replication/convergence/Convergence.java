@@ -139,12 +139,21 @@ public final class Convergence {
         coverage = new CoverageTracker(context, table, eligibility);
         auditor = new Auditor(context, table, pullFactory);
         merger = new ReplicaMerger(context, table, auditor);
+        summarizer = new PartitionSummarizer(context, table, closedTimestampPublisher);
         updater = new ReplicaUpdater(
-                context, table, closedTimestampPublisher, discarder, pulls, readiness, coverage, eligibility, waiters);
+                context,
+                table,
+                closedTimestampPublisher,
+                discarder,
+                pulls,
+                readiness,
+                coverage,
+                eligibility,
+                waiters,
+                summarizer);
         responderContext =
                 new ResponderContext(context, table, closedTimestampPublisher, purgeRules, rollbacks, eligibility);
         pullResponder = new PullResponder(responderContext);
-        summarizer = new PartitionSummarizer(context, table, closedTimestampPublisher);
 
         table.update(closedTimestampPublisher.getDurableClosedTimestamp(), store::restoreKeyspace);
         store.restoreObservedPositions(table);

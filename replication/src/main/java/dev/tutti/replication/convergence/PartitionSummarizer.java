@@ -4,12 +4,15 @@ import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.replication.convergence.round.ClosedTimestampPublisher;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
+import dev.tutti.replication.convergence.state.KeyspaceReplicas;
 import dev.tutti.replication.convergence.state.RangeReplica;
 import dev.tutti.replication.convergence.state.RebuildMark;
 import dev.tutti.replication.convergence.state.ReplicaLink;
 import dev.tutti.replication.convergence.state.ReplicaTable;
+import dev.tutti.replication.convergence.state.SummaryIndex;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Captures {@link PartitionSummary PartitionSummaries} from a shard's memory. Confined to the shard's event loop. */
 public final class PartitionSummarizer {
@@ -48,13 +51,25 @@ public final class PartitionSummarizer {
 
     /** Returns the summary of any partition of the range whose greatest HLC time is maxHlcTime. */
     public PartitionSummary summarizeRange(int keyspaceId, int range, long maxHlcTime) {
-        RangeReplica replica = table.getReplica(keyspaceId, range);
+        KeyspaceReplicas keyspace = table.getKeyspace(keyspaceId);
         // An override counts a copy as complete although it may lack rows, which only a merge then restores.
+        if (keyspace == null || context.cluster().hasAcceptedDataLoss()) {
+            return PartitionSummary.UNKNOWN;
+        }
+        PartitionSummary summary = keyspace.summaries.findSummary(range, maxHlcTime);
+        return summary != null ? summary : summarizeReplica(keyspace.getReplica(range), maxHlcTime);
+    }
+
+    /** Updates the replica's entry in the {@link SummaryIndex}. Call this when its bounds may have risen. */
+    void indexReplica(RangeReplica replica) {
+        replica.keyspace.summaries.putBounds(replica.range, summarizeReplica(replica, 0));
+    }
+
+    private PartitionSummary summarizeReplica(@Nullable RangeReplica replica, long maxHlcTime) {
         if (replica == null
                 || replica.getReplicaSet().isJoint()
                 || replica.getReplicaSet().isLearner(table.getNodeId())
-                || replica.hasMark(RebuildMark.UNMERGED)
-                || context.cluster().hasAcceptedDataLoss()) {
+                || replica.hasMark(RebuildMark.UNMERGED)) {
             return PartitionSummary.UNKNOWN;
         }
         long completeHlcTime = replica.getCompleteHlcTime();

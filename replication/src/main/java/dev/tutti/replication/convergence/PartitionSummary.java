@@ -16,7 +16,7 @@ import dev.tutti.core.bytes.MalformedDataException;
  *     pulled from it. The pair watermark then bounds that peer's atoms as completeHlcTime does.
  */
 public record PartitionSummary(long maxHlcTime, long completeHlcTime, long[] pairBounds) {
-    static final long[] NO_PAIR_BOUNDS = {};
+    public static final long[] NO_PAIR_BOUNDS = {};
 
     /** The summary of a copy about which nothing may be proved. */
     public static final PartitionSummary UNKNOWN =

@@ -32,6 +32,7 @@ final class ReplicaUpdater {
     private final CoverageTracker coverage;
     private final ReplicaEligibility eligibility;
     private final ProgressWaiters waiters;
+    private final PartitionSummarizer summarizer;
     private LagTally lag = new LagTally();
     private boolean isStepQueued;
     private boolean isDispatchRequested;
@@ -47,7 +48,8 @@ final class ReplicaUpdater {
             ReadinessTracker readiness,
             CoverageTracker coverage,
             ReplicaEligibility eligibility,
-            ProgressWaiters waiters) {
+            ProgressWaiters waiters,
+            PartitionSummarizer summarizer) {
         this.context = context;
         this.table = table;
         this.closedTimestampPublisher = closedTimestampPublisher;
@@ -57,6 +59,7 @@ final class ReplicaUpdater {
         this.coverage = coverage;
         this.eligibility = eligibility;
         this.waiters = waiters;
+        this.summarizer = summarizer;
         table.getChangedReplicas().setListener(this::queueStep);
     }
 
@@ -160,6 +163,7 @@ final class ReplicaUpdater {
             if (context.settings().isEnabled()) {
                 replica.getLinks().requirePullsOncePerStall(stallThresholdMicros);
             }
+            summarizer.indexReplica(replica);
             coverage.updateReplica(replica);
             boolean isPending = replica.hasPendingWork() || readiness.needsBootstrap(replica);
             // Without peers no round changes the replica, and its watermark follows the closed timestamp.

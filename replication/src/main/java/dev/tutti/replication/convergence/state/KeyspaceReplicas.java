@@ -45,6 +45,7 @@ public final class KeyspaceReplicas {
 
     public final int keyspaceId;
     public final WriteSums sums;
+    public final SummaryIndex summaries;
 
     /** Ranges that have moved away and whose data has yet to be discarded. Persisted. */
     public final BitSet obsoleteRanges = new BitSet();
@@ -75,6 +76,7 @@ public final class KeyspaceReplicas {
         replicasByRange = new RangeReplica[rangeCount];
         importsBySlot = new RunningImports[Math.ceilDiv(rangeCount, shardCount)];
         durableWatermarksByRange = new long[rangeCount];
+        summaries = new SummaryIndex(rangeCount, shardCount);
         sums = new WriteSums(Math.ceilDiv(rangeCount, shardCount), bucketMicros, closedTimestamp);
     }
 
@@ -148,6 +150,7 @@ public final class KeyspaceReplicas {
         } else {
             countsByState[next.ordinal()]++;
         }
+        summaries.remove(range);
         readyRanges.set(range, next == ReplicaState.READY);
     }
 

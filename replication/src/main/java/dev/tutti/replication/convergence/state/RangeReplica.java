@@ -220,6 +220,7 @@ public final class RangeReplica {
     }
 
     public void setMark(RebuildMark mark) {
+        invalidateSummary();
         columns.set(ReplicaColumns.REBUILD_MARKS, row, columns.get(ReplicaColumns.REBUILD_MARKS, row) | mark.bit);
     }
 
@@ -375,6 +376,11 @@ public final class RangeReplica {
         return rebuildCount;
     }
 
+    /** See {@link SummaryIndex}. A transition needs no call. */
+    void invalidateSummary() {
+        keyspace.summaries.remove(range);
+    }
+
     // Membership.
 
     public ReplicaSet getReplicaSet() {
@@ -383,6 +389,7 @@ public final class RangeReplica {
 
     void setReplicaSet(ReplicaSet newReplicaSet) {
         replicaSet = newReplicaSet;
+        invalidateSummary();
     }
 
     public long getAdmissionEpoch() {
@@ -406,6 +413,7 @@ public final class RangeReplica {
 
     /** See {@link ReplicaLinks#replace}. */
     void replaceLinks(List<PeerShard> peers, Predicate<ReplicaLink> isKept, RandomGenerator random) {
+        invalidateSummary();
         links = links.replace(peers, isKept, peer -> new ReplicaLink(this, peer, keyspace.createImportToken(random)));
         total.replaceSalt(random);
     }

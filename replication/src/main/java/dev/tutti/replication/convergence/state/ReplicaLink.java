@@ -150,6 +150,9 @@ public final class ReplicaLink {
      * @param generation the {@link RestartTracker#getGeneration generation} before the request was sent
      */
     public void recordSync(long hlcTime, int peerFlags, long generation) {
+        if (hlcTime < syncedHlcTime) {
+            replica.invalidateSummary();
+        }
         syncedHlcTime = hlcTime;
         syncedFlags = peerFlags;
         syncedGeneration = generation;
@@ -198,6 +201,7 @@ public final class ReplicaLink {
     }
 
     public void setPulledImportToken(long token) {
+        replica.invalidateSummary();
         pulledImportToken = token;
         pulledHlcTime = syncedHlcTime;
     }
@@ -253,6 +257,7 @@ public final class ReplicaLink {
     }
 
     private void replaceImportToken(long newToken) {
+        replica.invalidateSummary();
         importToken = newToken;
         isTokenRestored = false;
         revokeStoredCopy();
@@ -260,6 +265,7 @@ public final class ReplicaLink {
 
     /** Applies what an earlier start has stored. A storedToken of NO_TOKEN leaves this start's token. */
     void restore(long storedHlcTime, long storedPulledToken, long storedToken) {
+        replica.invalidateSummary();
         syncedHlcTime = storedHlcTime;
         pulledImportToken = storedPulledToken;
         isTokenRestored = storedToken != NO_TOKEN;
@@ -282,6 +288,7 @@ public final class ReplicaLink {
     public void recordImportStart(RandomGenerator random) {
         runningImportCount++;
         replica.imports.recordStart();
+        replica.invalidateSummary();
         replaceOtherTokens(random);
     }
 

@@ -1,7 +1,7 @@
 package dev.tutti.replication.request.routing;
 
+import java.util.BitSet;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -10,19 +10,30 @@ import java.util.concurrent.ConcurrentHashMap;
  * shard has found slow. Thread-safe.
  */
 public final class NodeSuspicions {
-    private final Set<Integer> nodeIds = ConcurrentHashMap.newKeySet();
+    /** Replaced at each change. During an outage every request tests it, and must not allocate or follow a hash table. */
+    private volatile BitSet nodeIds = new BitSet();
+
     private final Map<Integer, Long> slowMarkExpiryNanos = new ConcurrentHashMap<>();
 
     boolean isSuspected(int nodeId) {
-        return !nodeIds.isEmpty() && nodeIds.contains(nodeId);
+        return nodeIds.get(nodeId);
     }
 
     void add(int nodeId) {
-        nodeIds.add(nodeId);
+        setSuspected(nodeId, true);
     }
 
     void remove(int nodeId) {
-        nodeIds.remove(nodeId);
+        setSuspected(nodeId, false);
+    }
+
+    private synchronized void setSuspected(int nodeId, boolean isSuspected) {
+        if (isSuspected(nodeId) != isSuspected) {
+            var changedIds = new BitSet();
+            changedIds.or(nodeIds);
+            changedIds.set(nodeId, isSuspected);
+            nodeIds = changedIds;
+        }
     }
 
     void markSlow(int nodeId, long expiryNanos) {
