@@ -73,6 +73,7 @@
 - [The outcome of a preempted proposal](design/preempted-proposals.md)
 - [Prepared statements after a schema change](design/prepared-statement-ids.md)
 - [The second replica answers from memory](design/read-confirmation.md)
+- [What coordinating a read costs, and hedges on busy disks](design/read-coordination-cost.md)
 - [Reads as plan, load and merge](design/read-plan.md)
 - [Reads of partitions that are being written](design/read-repair.md)
 - [Options rejected before the first line of code](design/rejected-options.md)

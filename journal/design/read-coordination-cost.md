@@ -27,7 +27,15 @@ So `SourceHedgeLimiter` bounds their number. A hedge costs the credit of 200 rea
 and above 80% it allows all. Reads wait for credit in order, so a burst behind one stalled disk is hedged 16 at a time.
 A read that has rows, and lacks only the second answer, is hedged as before, since that needs no disk.
 
-RESULT
+A second run, at 45,000 operations/s and on a later commit, alternated in the same way:
+
+| Policy | Windows | Disk reads per read, median | Read p99 in ms: best, median, worst | Write p99 in ms, median |
+|---|---|---|---|---|
+| Before | 11 | 1.54 | 25.1, 53.8, 94 | 8.6 |
+| Only after 250 ms | 12 | 1.42 | 2.0, 4.0, 21 | 7.6 |
+| With the limiter | 13 | 1.43 | 2.7, 4.5, 23 | 8.1 |
+
+Both runs had `disk.max_concurrent_reads` at 8. Nodes with a disk each were not measured.
 
 A first version counted a hedge as useful only if it also answered within the hedge delay. `HedgeTest.hedgesEveryReadOfStalledDisk` failed with it, since a healthy disk can be slower than that.
 
@@ -46,8 +54,6 @@ Counted in the code, for a coordinator that is a replica and a connection on ano
 
 Sampled allocation of this layer per read was 1,211 and 1,491 bytes before, and 841 and 882 without the index, in memory with uniform keys.
 The same runs were too starved of processors to show a difference in CPU time.
-
-PROFILE
 
 The request for a summary is used only if the coordinator's own summary has a margin of 1.5 s, because a failed proof costs a round trip.
 That second request no longer waits for the coordinator's disk. At first the request had no flags, so a provisional replacement could not confirm. `ReplicaExclusionTest` found that.
