@@ -35,7 +35,7 @@ A second run, at 45,000 operations/s and on a later commit, alternated in the sa
 | Only after 250 ms | 12 | 1.42 | 2.0, 4.0, 21 | 7.6 |
 | With the limiter | 13 | 1.43 | 2.7, 4.5, 23 | 8.1 |
 
-Both runs had `disk.max_concurrent_reads` at 8. Nodes with a disk each were not measured.
+With the limiter, 8% of its hedges won. Both runs had `disk.max_concurrent_reads` at 8. Nodes with a disk each were not measured.
 
 A first version counted a hedge as useful only if it also answered within the hedge delay. `HedgeTest.hedgesEveryReadOfStalledDisk` failed with it, since a healthy disk can be slower than that.
 
@@ -54,6 +54,16 @@ Counted in the code, for a coordinator that is a replica and a connection on ano
 
 Sampled allocation of this layer per read was 1,211 and 1,491 bytes before, and 841 and 882 without the index, in memory with uniform keys.
 The same runs were too starved of processors to show a difference in CPU time.
+
+So in the second run above, half of the reads took each old path, and a profile of one node told them apart. Each cell is one profile's share of the node's CPU, doubled.
+The node polled, so its shares are lower than at saturation. A sample can be attributed to the code after a cache miss, which may flatter the index.
+
+| Work | Healthy, before | After | One node down, before | After |
+|---|---|---|---|---|
+| Finding a range's bounds, with the upkeep of the index | 0.46% | 0.07% | 1.16% | 0.09% |
+| Encoding, decoding and answering the second replica's request | 1.3% | 0.7% | 1.7% | 0.9% |
+
+The shared clock reading and the removed objects were not timed by themselves. **The aim of halving this layer's CPU is not shown**, and a third or more of its allocation is gone, not most.
 
 The request for a summary is used only if the coordinator's own summary has a margin of 1.5 s, because a failed proof costs a round trip.
 That second request no longer waits for the coordinator's disk. At first the request had no flags, so a provisional replacement could not confirm. `ReplicaExclusionTest` found that.
