@@ -1,6 +1,7 @@
 package dev.tutti.replication.scheduler;
 
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongToDoubleFunction;
 
 /** The time that slices may use, which accrues at a {@link BackgroundShare}. Not thread-safe. */
 final class Credit {
@@ -10,10 +11,13 @@ final class Credit {
     private static final long MAX_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     private final BackgroundShare share;
+    private final LongToDoubleFunction minRate;
     private long creditNanos;
     private long updateNanos;
 
-    Credit(BackgroundShare share, long nowNanos) {
+    /** @param minRate returns, for a monotonic time, the rate that applies instead of the share if it is higher */
+    Credit(BackgroundShare share, LongToDoubleFunction minRate, long nowNanos) {
+        this.minRate = minRate;
         this.share = share;
         updateNanos = nowNanos;
     }
@@ -28,11 +32,15 @@ final class Credit {
     long computeDelayNanos(long nowNanos) {
         accrueCredit(nowNanos);
         creditNanos = Math.min(creditNanos, MAX_CREDIT_NANOS);
-        return creditNanos >= 0 ? 0 : (long) (-creditNanos / share.getShare()) + MAX_CREDIT_NANOS / 10;
+        return creditNanos >= 0 ? 0 : (long) (-creditNanos / getRate(nowNanos)) + MAX_CREDIT_NANOS / 10;
     }
 
     private void accrueCredit(long nowNanos) {
-        creditNanos += (long) ((nowNanos - updateNanos) * share.getShare());
+        creditNanos += (long) ((nowNanos - updateNanos) * getRate(nowNanos));
         updateNanos = nowNanos;
+    }
+
+    private double getRate(long nowNanos) {
+        return Math.max(share.getShare(), minRate.applyAsDouble(nowNanos));
     }
 }

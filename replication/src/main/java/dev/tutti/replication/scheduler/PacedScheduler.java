@@ -8,6 +8,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,7 @@ public final class PacedScheduler implements BackgroundScheduler, RequestPacer {
     private final Lane convergence;
 
     private final Lane maintenance;
+    private final IngestLoad ingestLoad;
     private final LiveTraffic traffic;
     private int liveRequestCount;
     private long liveCountStartNanos;
@@ -48,8 +50,9 @@ public final class PacedScheduler implements BackgroundScheduler, RequestPacer {
         liveCountStartNanos = nowNanos;
         processor = new Throttle(controller.getProcessor(), nowNanos);
         disk = new Throttle(controller.getDisk(), nowNanos);
-        convergence = new Lane(controller, nowNanos);
-        maintenance = new Lane(controller, nowNanos);
+        ingestLoad = new IngestLoad(nowNanos);
+        convergence = new Lane(controller, ingestLoad::getTransferShare, nowNanos);
+        maintenance = new Lane(controller, _ -> 0, nowNanos);
     }
 
     /** Records the latency of a live request that this shard coordinated or served. */
@@ -119,7 +122,10 @@ public final class PacedScheduler implements BackgroundScheduler, RequestPacer {
 
     private <T> CompletableFuture<T> submit(Slice<T> slice) {
         if (slice.kind == JobKind.FLUSH) {
-            return slice.starter.apply(slice.task);
+            return slice.starter
+                    .apply(slice::callAndMeasure)
+                    .whenComplete((_, _) ->
+                            ingestLoad.recordFlushSlice(loop.getClock().getMonotonicNanos(), slice.cpuNanos));
         }
         if (slice.kind == JobKind.SCAN) {
             slice.timeout = loop.schedule(MAX_SCAN_DELAY_NANOS, slice::startOverdue);
@@ -141,9 +147,9 @@ public final class PacedScheduler implements BackgroundScheduler, RequestPacer {
         private int runningCount;
         private boolean isWakeupScheduled;
 
-        Lane(BackgroundController controller, long nowNanos) {
-            processorCredit = new Credit(controller.getProcessor(), nowNanos);
-            diskCredit = new Credit(controller.getDisk(), nowNanos);
+        Lane(BackgroundController controller, LongToDoubleFunction minProcessorRate, long nowNanos) {
+            processorCredit = new Credit(controller.getProcessor(), minProcessorRate, nowNanos);
+            diskCredit = new Credit(controller.getDisk(), _ -> 0, nowNanos);
         }
 
         void startSlices() {

@@ -16,6 +16,9 @@ final class PageComparator implements AutoCloseable {
     /** Hashing about this many local rows costs as much as receiving one. */
     private static final int MAX_LOCAL_ROWS_PER_SOURCE_ROW = 8;
 
+    /** The limit while the receiver can continue with fewer rows, so that stopping costs only the source's oldest ones. */
+    private static final int MAX_REPLACEABLE_ROWS_PER_SOURCE_ROW = 2;
+
     private static final int FREE_LOCAL_ROW_COUNT = 1024;
 
     private final @Nullable LostRowCounter lostRows;
@@ -51,11 +54,11 @@ final class PageComparator implements AutoCloseable {
     }
 
     /** Starts the comparison with the next page, which has at least one row. */
-    void beginPage(PageSummary summary) {
+    void beginPage(PageSummary summary, boolean canReplaceScanner) {
+        long rowsPerSourceRow = canReplaceScanner ? MAX_REPLACEABLE_ROWS_PER_SOURCE_ROW : MAX_LOCAL_ROWS_PER_SOURCE_ROW;
         rowHashes.clear();
         if (rowAllowance > 0) {
-            rowAllowance = Math.min(rowAllowance, FREE_LOCAL_ROW_COUNT)
-                    + (long) MAX_LOCAL_ROWS_PER_SOURCE_ROW * summary.rowCount();
+            rowAllowance = Math.min(rowAllowance, FREE_LOCAL_ROW_COUNT) + rowsPerSourceRow * summary.rowCount();
         }
     }
 

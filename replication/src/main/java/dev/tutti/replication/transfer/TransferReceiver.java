@@ -197,7 +197,7 @@ public final class TransferReceiver {
         if (page.rowCount() == 0) {
             return CompletableFuture.completedFuture(new PageRequest(sessionId, index, Bytes.EMPTY, new long[0]));
         }
-        comparator.beginPage(page);
+        comparator.beginPage(page, canSkipToReturn());
         return comparePage(comparator, page, index);
     }
 
@@ -210,13 +210,17 @@ public final class TransferReceiver {
                                 ? Optional.<PageRequest>empty()
                                 : Optional.of(comparator.createRequest(sessionId, index, page)))
                 .thenCompose(request -> {
-                    if (comparator.isStopped() && sourceReturnHlcTime > localScope.getLowestMinHlcTime()) {
+                    if (comparator.isStopped() && canSkipToReturn()) {
                         comparator.replaceScanner(openScannerSinceReturn());
                         return createPageRequest(comparator, page, index);
                     }
                     return request.map(CompletableFuture::completedFuture)
                             .orElseGet(() -> comparePage(comparator, page, index));
                 });
+    }
+
+    private boolean canSkipToReturn() {
+        return sourceReturnHlcTime > localScope.getLowestMinHlcTime();
     }
 
     private ScopedScanner openScannerSinceReturn() {

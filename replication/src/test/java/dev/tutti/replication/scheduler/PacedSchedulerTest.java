@@ -128,6 +128,22 @@ class PacedSchedulerTest {
     }
 
     @Test
+    void givesTransfersMultipleOfTheTimeOfFlushes() {
+        var flushNanos = new AtomicLong();
+        startSlowRequests(() -> !controller.getProcessor().isAtMinimum());
+        startEndlessJob(JobKind.REPAIR);
+        loop.scheduleRepeatedly(
+                10 * SLICE_NANOS,
+                () -> loop.requireSuccess(scheduler.runBlocking(JobKind.FLUSH, () -> {
+                    cpuNanos += SLICE_NANOS;
+                    return flushNanos.addAndGet(SLICE_NANOS);
+                })));
+        simulation.runFor(WINDOW.multipliedBy(6));
+
+        assertThat(measureShare(() -> cpuNanos - flushNanos.get())).isBetween(0.6, 0.8);
+    }
+
+    @Test
     void usesMaximumShareIfRequestsAreAsSlowWithoutBackgroundWork() {
         startSlowRequests(() -> true);
         simulation.runFor(WINDOW);

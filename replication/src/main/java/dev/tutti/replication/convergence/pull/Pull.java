@@ -146,6 +146,10 @@ public final class Pull {
         return startNanos;
     }
 
+    Purpose getPurpose() {
+        return request.scope().purpose();
+    }
+
     PeerShard getSource() {
         return source;
     }

@@ -53,6 +53,9 @@ public final class PullScheduler {
     /** Shipped files count as one row per this many bytes, which makes their batches 256 MB to 4 GB. */
     private static final int SHIPPED_BYTES_PER_ROW = 256;
 
+    /** Below this size, a batch of a backlog takes about as long as its round trips, so no time limit shrinks it further. */
+    private static final int MIN_TIMED_RANGE_COUNT = 64;
+
     /** A full disk receives its backlog again with every attempt, so it pauses for this multiple of the attempt's time. */
     private static final int FULL_DISK_BACKOFF_FACTOR = 4;
 
@@ -103,6 +106,8 @@ public final class PullScheduler {
         private int nextKeyspaceId;
 
         private int nextRange;
+
+        private long lastEndNanos;
 
         boolean hasSlotFor(PeerShard peer, LaneKind kind) {
             int pullCount = 0;
@@ -156,6 +161,7 @@ public final class PullScheduler {
         for (LaneKind kind : LaneKind.values()) {
             var lane = new Lane();
             lane.batchRangeCount = kind.initialRangeCount;
+            lane.lastEndNanos = context.getNowNanos();
             lanes.put(kind, lane);
         }
     }
@@ -244,6 +250,12 @@ public final class PullScheduler {
         KeyspaceReplicas keyspace = table.getKeyspace(entry.getKey());
         BitSet candidates = entry.getValue();
         long nowNanos = context.getNowNanos();
+        if (kind == LaneKind.BACKLOG
+                && lane.runningPulls.isEmpty()
+                && nowNanos - lane.lastEndNanos > context.settings().getPeerPullTimeoutNanos()) {
+            // The size of an earlier backlog says nothing about this one.
+            lane.batchRangeCount = Math.min(lane.batchRangeCount, MIN_TIMED_RANGE_COUNT);
+        }
         var batch = new ArrayList<ReplicaLink>();
         int range = candidates.nextSetBit(entry.getKey() == lane.nextKeyspaceId ? lane.nextRange : 0);
         int visitedCount = 0;
@@ -348,6 +360,7 @@ public final class PullScheduler {
                 .handle((response, failure) -> {
                     Tally tally = pull.getTally();
                     lane.removePull(pull);
+                    lane.lastEndNanos = context.getNowNanos();
                     if (kind == LaneKind.BACKLOG) {
                         backlogPolicy.recordSourceSpeed(pull, context.getNowNanos());
                     }
@@ -372,6 +385,9 @@ public final class PullScheduler {
                                 tally.sourceRowCount(),
                                 tally.shippedBytes());
                         resizeBatch(lane, links.size(), tally);
+                        if (kind == LaneKind.BACKLOG) {
+                            limitBatchDuration(lane, pull);
+                        }
                     } else {
                         recordFailure(lane, peer, failure);
                         if (tally.hasRefusedRows()) {
@@ -474,6 +490,22 @@ public final class PullScheduler {
                             FULL_DISK_BACKOFF_FACTOR * attemptNanos,
                             tickNanos,
                             MAX_FULL_DISK_BACKOFF_TICKS * tickNanos));
+        }
+    }
+
+    /**
+     * A link whose totals differ during a pull compares all writes of that time afterwards. So batches are short, unless
+     * they become files and later writes are a small part of them.
+     */
+    private void limitBatchDuration(Lane lane, Pull pull) {
+        Tally tally = pull.getTally();
+        long equalRowCount = tally.sourceRowCount() - tally.receivedRowCount();
+        if (pull.getPurpose() == Purpose.REPAIR
+                || RECEIVED_ROWS_PER_BATCH_ROW * equalRowCount > tally.receivedRowCount()) {
+            long fittingCount = pull.getLinks().size()
+                    * context.settings().getPeerPullTimeoutNanos()
+                    / Math.max(1, context.getNowNanos() - pull.getStartNanos());
+            lane.batchRangeCount = (int) Math.min(lane.batchRangeCount, Math.max(MIN_TIMED_RANGE_COUNT, fittingCount));
         }
     }
 

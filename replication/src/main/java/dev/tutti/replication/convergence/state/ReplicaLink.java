@@ -43,6 +43,9 @@ public final class ReplicaLink {
     /** The pair watermark that the last completed pull reached. */
     private long pulledHlcTime = Convergence.NO_WATERMARK;
 
+    /** The outageCount of the last {@link #requirePullOncePerStall} if that found a stall, and otherwise -1. */
+    private int stalledOutageCount = -1;
+
     private long importToken;
     private final ImportHistory importHistory = new ImportHistory();
 
@@ -208,13 +211,18 @@ public final class ReplicaLink {
 
     /**
      * Requires one pull after the pair watermark has left completeHlcTime behind by thresholdMicros. It renews the pulled
-     * import token, without which reads cannot rely on the pair watermark.
+     * import token, without which reads cannot rely on the pair watermark. A stall lasts while a catch-up raises
+     * completeHlcTime in steps.
+     *
+     * @param outageCount the outages of all peers of the range. A further one begins a new stall
      */
-    public void requirePullOncePerStall(long thresholdMicros) {
+    void requirePullOncePerStall(long thresholdMicros, int outageCount) {
         long stallHlcTime = replica.getCompleteHlcTime() + thresholdMicros;
-        if (syncedHlcTime > stallHlcTime && pulledHlcTime <= stallHlcTime) {
+        boolean isStalled = syncedHlcTime > stallHlcTime;
+        if (isStalled && stalledOutageCount != outageCount && pulledHlcTime <= stallHlcTime) {
             requirePull();
         }
+        stalledOutageCount = isStalled ? outageCount : -1;
     }
 
     /** Changes whenever this replica imports from a third one, which can add atoms below the peer's pair watermark. */

@@ -98,8 +98,12 @@ public final class ReplicaLinks extends AbstractList<ReplicaLink> implements Ran
 
     /** See {@link ReplicaLink#requirePullOncePerStall}. */
     public void requirePullsOncePerStall(long thresholdMicros) {
+        int outageCount = 0;
         for (ReplicaLink link : links) {
-            link.requirePullOncePerStall(thresholdMicros);
+            outageCount += link.peer.getOutageCount();
+        }
+        for (ReplicaLink link : links) {
+            link.requirePullOncePerStall(thresholdMicros, outageCount);
         }
     }
 }
