@@ -61,3 +61,18 @@ Reading the code showed two causes, and `PacedSchedulerTest` reproduces each. Wh
 The first try for the second cause bounded the baseline by the p99 of all requests. That failed the test: the baseline fell to the p99 under full background work, which then never looked slow.
 
 The expiry costs a node whose p99 is above 3 ms for other reasons a short visit to the floor every 10 s. In the test it keeps over 80% of the largest share.
+
+## A lane for transfers
+
+The weights of 3 to 1 chose the next slice, but all kinds shared one credit and two slots. A transfer has one short slice at a time. So it ran once per slice of a compaction,
+and then waited for the pause that paid for that slice. On a survivor under ingest, transfers had under a tenth of the background threads' time, and no pull ended for 16 s.
+
+| Option | Result |
+|---|---|
+| One credit, with weights | In `PacedSchedulerTest`, a transfer beside a compaction gets 0.02 CPUs at the minimum share, where its weight promises 0.15 |
+| Two credits that divide the share 3 to 1 | Not built. Compaction would fall to 0.05 CPUs for the whole catch-up, and reads would merge ever more layers |
+| Two lanes, each with the whole share | Chosen. Both get 0.2 CPUs. While both are busy, background work can take twice as much as before |
+
+At 0.2 CPUs a node scanned about as many rows per second as [an ingest](catch-up-under-ingest.md) wrote, so that catch-up never ended. The lane's minimum now follows the time of the
+flushes. A higher fixed minimum would also apply to a cluster with few writes, which does not need it. The factor of 8 is an estimate: a row is scanned four to six times, each at about the cost of its flush.
+Compaction that runs unpaced counts as flushing too.
