@@ -17,6 +17,7 @@
 - [Sorted runs of bounded files](design/bounded-files.md)
 - [Snapshots in a bucket](design/bucket-snapshots.md)
 - [Linking lambdas at the start](design/call-site-linking.md)
+- [A catch-up under ingest](design/catch-up-under-ingest.md)
 - [Clients with wrong clocks](design/client-clocks.md)
 - [Serving requests while a step of the clocks is held](design/clock-steps.md)
 - [Clock faults that all nodes share](design/cluster-clock.md)
@@ -464,6 +465,7 @@
 - [A write that had been read was reported as refused](bugs/replication/refused-write-was-visible.md)
 - [The return of a rack overloads the cluster](bugs/replication/return-overloads-cluster.md)
 - [Slow repair with many keyspaces did not repeat](bugs/replication/slow-repair-many-keyspaces.md)
+- [One slow source holds a shard's whole catch-up](bugs/replication/slow-source-holds-catch-up.md)
 - [A partition stayed unreadable after its range tombstones were repaired](bugs/replication/stale-watermark-refuses-reads.md)
 - [Unavailable reported enough live replicas during a move](bugs/replication/unavailable-counts-during-move.md)
 
