@@ -57,9 +57,9 @@ The two survivors of a headline run at 40,000 operations/s ran different builds,
 | Task | Cause | Change | Result |
 |---|---|---|---|
 | Status, up to 5 ms | A profile gave 38% to storage's statistics, and 21% to `countUncovered` | Three background steps. Ranges are counted only during an exclusion | In 30 s of outage, 40 stalls of 120 ms in all without it. With it, five of 24 ms, of which 20 ms were a purge survey |
-| A purge survey, 1 to 7 ms on all shards of all nodes at once, every 30 s | An interpreted loop over the replica objects, by reading; it also runs at each epoch | It reads the column of ranges. So does the list of held ranges, for an exclusion | Not measured by itself |
+| A purge survey, 1 to 7 ms on all shards of all nodes at once, every 30 s | An interpreted loop over the replica objects, by reading; it also runs at each epoch | It reads the column of ranges. So does the list of held ranges, for an exclusion | At most 1.5 ms on the survivors of a later run, at 25,000 operations/s |
 | The schema queries of a control connection, 9 to 14 ms | Cold code, and rows that were built again at every epoch | The rows last for a schema version | Not measured by itself. The survivor with the linker and the warm-up had no such task, but may have got no control connection |
-| A driver's query for a node that has returned, 5 to 9 ms | Probably the first compilation of that statement | The warm-up compiles its forms repeatedly | Not measured by itself |
+| A driver's query for a node that has returned, 5 to 9 ms | Probably the first compilation of that statement | The warm-up compiles its forms repeatedly | **No gain**: 5.4 and 8.5 ms in that later run. So the cause is probably another |
 
 Left: an attempt to reconnect to a dead peer takes 1.5 ms each second on each shard. The compaction planner takes 1 to 3 ms every 4 s, and a seal 1.5 ms now and then.
 
@@ -74,3 +74,5 @@ The second of the kill was attributed to the driver's I/O threads. Five kills in
 | Lambdas and classes of the driver and of Netty | About 25 in the 15 ms after the connections failed | They are linked and loaded at the start |
 
 Two causes remain. The killed process keeps its sockets open for 70 to 180 ms, and the requests that it holds are the slowest of that second. One second later all sessions reconnect and read the ring, with a p99 of 8 to 14 ms.
+
+With these changes, the first kill of one run at 25,000 operations/s had a p99 of 9.7 ms, and the next second 8.0. That run's survivors had no task above 4.2 ms in the outage.
