@@ -24,21 +24,26 @@ The pull per stall only renews a token; without it, reads compare rows instead o
 
 ## Runs
 
-Single runs on a shared machine, whose capacity was 20,700 requests/s, against 33,000 when the bug was found. So they are not comparable with the first line.
+Single runs on a shared machine, whose capacity was 20,700 to 23,100 requests/s, against 33,000 when the bug was found. So they are not comparable with the first line.
 
 | Build | Requests/s | Failed since the restart | Copies agreed after |
 |---|---|---|---|
 | e44a114f, as reported | 18,000 | 8% | Not in 150 s |
-| The first three changes (553f4c97) | 11,380 | 0.6% | Not in 150 s. The survivors ended with 58 files each |
+| The first three changes (553f4c97) | 11,380 | 0.6% | Not in 150 s: 3,208 of 4,096 ranges were left |
+| All changes (b5efa073) | 12,714 | 0.3%, all within 12 s | Not in 150 s: 179 ranges were left |
+
+In the last run, the pulls of backlogs covered each range about once, and the survivors used 1.9 of their 2 processors. The returning node compared 22 million rows to receive 7.9 million.
+One survivor compared 12.8 million rows of that node, and imported 0.9 million. Each node ended with 54 to 61 files, because compaction fell behind.
 
 ## What stands in the way
 
-The cost still grows with the writes since the return. These designs would remove that; none was built.
+The cost still grows with the writes since the return. These designs would reduce or remove that; none was built.
 
 | Design | Obstacle |
 |---|---|
 | Skip the period in which the totals agreed | Storage knows only the greatest HLC time of a file or block, so it would still read and merge those rows. In a profile, that is over four fifths of a comparison. The source must also prove that it has no atom of that period from an import or an earlier start. A cold node misses writes, which ends the period |
 | Scan a view that is frozen at the return, while rounds and recent pulls continue above its time | A link needs a second pair watermark, which counts only once the frozen pull has ended. It needs no stored change, and seems the better design |
+| Finish the survivors' pulls of all ranges before the first backlog is pulled | They would compare few later rows, which is the cheapest next step. One slow survivor must not hold all ranges |
 | Let one survivor take the other's complete HLC time, instead of pulling the returning node | That one has imported old rows again, so the scan covers the backlog on both sides |
 
 A survivor still imports the 3 s before the outage again, which it has. To compare them, it would have to read the whole backlog.
