@@ -77,4 +77,6 @@ The typical write gains 0.3 to 0.5 ms, and reads lose nothing. **No gain of the 
 Under a steady stream of small writes, a node syncs up to 2.5 times as often as before. With 4 KiB sectors that is up to 10 MB/s instead of 4 MB/s, mostly of padding, and `storage.max_log_size` then forces a flush
 about every 40 s instead of every 60 s. A sync costs the log's thread about 0.1 ms of CPU on this virtual disk. `storage.min_sync_interval=1ms` restores the former rate.
 
+With data in memory, three saturated nodes alternated the two pacers within one run. In the medians of 16 windows of 2 s each, the former served 236,000 operations/s and the new one 239,000, with 48 and 47 µs of CPU each. So saturation has lost nothing.
+
 Each commit also updated the disk marker with a `pwrite`, which took a shard about 10 µs before it acknowledged. It is now a store to a memory mapping.
