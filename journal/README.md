@@ -77,6 +77,7 @@
 - [What coordinating a read costs, and hedges on busy disks](design/read-coordination-cost.md)
 - [Reads as plan, load and merge](design/read-plan.md)
 - [Reads of partitions that are being written](design/read-repair.md)
+- [How many reads a shard keeps in the device](design/read-window.md)
 - [Options rejected before the first line of code](design/rejected-options.md)
 - [Detecting a driver's repetition of a statement](design/repeated-statements.md)
 - [Excluding an absent replica](design/replica-exclusion.md)
