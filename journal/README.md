@@ -94,6 +94,7 @@
 - [Shrinking the cluster and replication modules](design/simplification-cluster-and-replication.md)
 - [Simplifying the front end and storage](design/simplification-front-end-and-storage.md)
 - [A paused, silent or slow replica](design/slow-replicas.md)
+- [A loop on a processor that others take](design/slower-processors.md)
 - [Snapshots and restore](design/snapshots.md)
 - [An old image of a sole acceptor learns of the growth](design/sole-acceptor-growth.md)
 - [Statements planned by stale metadata](design/stale-metadata.md)
