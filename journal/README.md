@@ -552,6 +552,7 @@
 ## bugs/storage
 
 - [Compaction beside large values wrote thousands of tiny files](bugs/storage/compaction-tiny-files.md)
+- [A background thread suspends a shard through the index cache's lock](bugs/storage/index-cache-lock-suspends-loops.md)
 - [One SELECT behind many range tombstones stopped every replica](bugs/storage/range-tombstone-read.md)
 - [Range deletes made a partition unreadable](bugs/storage/range-tombstones-unreadable.md)
 - [After two changes of the shard count, a node refused writes indefinitely](bugs/storage/resharded-layers-never-merge.md)

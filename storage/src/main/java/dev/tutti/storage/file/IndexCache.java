@@ -1,13 +1,16 @@
 package dev.tutti.storage.file;
 
-import java.util.ArrayDeque;
-import java.util.IdentityHashMap;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Bounds the memory of loaded segment indexes, evicting the oldest. A hit is one read of the file's {@link SegmentTable} and does
  * not come here. The roots of the open files cannot be evicted, and take their memory from the same capacity. Thread-safe.
+ * {@link #add} takes no lock, because a loop would wait for as long as a background thread that held it had no processor.
  */
 final class IndexCache {
     private record Slot(SegmentTable segments, int segment) {}
@@ -16,9 +19,9 @@ final class IndexCache {
     private static final int ROOT_SHARE_DIVISOR = 4;
 
     private final long capacityBytes;
-    private final IdentityHashMap<Object, Integer> rootBytesByFile = new IdentityHashMap<>();
+    private final Map<SegmentTable, Integer> rootBytesByFile = new ConcurrentHashMap<>();
     private final AtomicLong rootBytes = new AtomicLong();
-    private final ArrayDeque<Slot> slots = new ArrayDeque<>();
+    private final Queue<Slot> slots = new ConcurrentLinkedQueue<>();
 
     private final AtomicLong sizeBytes = new AtomicLong();
 
@@ -26,11 +29,10 @@ final class IndexCache {
         this.capacityBytes = capacityBytes;
     }
 
-    synchronized void add(SegmentTable segments, int segment, BlockIndex index) {
-        if (segments.getIndex(segment) == null) {
-            segments.setIndex(segment, index);
-            slots.add(new Slot(segments, segment));
+    void add(SegmentTable segments, int segment, BlockIndex index) {
+        if (segments.tryAddIndex(segment, index)) {
             sizeBytes.addAndGet(index.getSizeBytes());
+            slots.add(new Slot(segments, segment));
         }
         evictExcess();
     }
@@ -41,15 +43,15 @@ final class IndexCache {
     }
 
     /** Counts the root of the file that has those segments, until {@link #removeAll}. */
-    synchronized void addRoot(SegmentTable segments, int heapBytes) {
+    void addRoot(SegmentTable segments, int heapBytes) {
         rootBytesByFile.put(segments, heapBytes);
         rootBytes.addAndGet(heapBytes);
         evictExcess();
     }
 
     private void evictExcess() {
-        while (sizeBytes.get() > getSegmentCapacityBytes()) {
-            evict(slots.remove());
+        for (Slot slot; sizeBytes.get() > getSegmentCapacityBytes() && (slot = slots.poll()) != null; ) {
+            evict(slot);
         }
     }
 
@@ -59,7 +61,7 @@ final class IndexCache {
     }
 
     /** Releases the indexes of a closed file. */
-    synchronized void removeAll(SegmentTable segments) {
+    void removeAll(SegmentTable segments) {
         for (int segment = 0; segment < segments.getSegmentCount(); segment++) {
             evict(new Slot(segments, segment));
         }
@@ -68,9 +70,8 @@ final class IndexCache {
     }
 
     private void evict(Slot slot) {
-        BlockIndex index = slot.segments().getIndex(slot.segment());
+        BlockIndex index = slot.segments().removeIndex(slot.segment());
         if (index != null) {
-            slot.segments().setIndex(slot.segment(), null);
             sizeBytes.addAndGet(-index.getSizeBytes());
         }
     }

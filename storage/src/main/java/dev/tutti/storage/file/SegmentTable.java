@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The cached segment indexes of one file, and a directory that leads from a key to the words of its segment's filter. Most
  * probes of a file end at that filter. They read about six lines of the processor's cache here, where the way through the
- * root and the {@link BlockIndex} has thirty. Thread-safe; {@link IndexCache} serializes the changes.
+ * root and the {@link BlockIndex} has thirty. Thread-safe.
  *
  * <pre>
  * directory entry: position of the separator (32 bits), {@link RibbonFilter#pack packed filter} once it is known (32 bits)
@@ -131,16 +131,24 @@ final class SegmentTable {
         return (BlockIndex) (Object) SLOT.getAcquire(slots, 2 * segment);
     }
 
-    /** Sets or, with null, removes the segment's index. */
-    void setIndex(int segment, @Nullable BlockIndex index) {
-        byte[] filterContent = null;
+    /** Returns false if the segment has an index already. */
+    boolean tryAddIndex(int segment, BlockIndex index) {
+        if (!SLOT.compareAndSet(slots, 2 * segment, (Object) null, (Object) index)) {
+            return false;
+        }
         if (index instanceof CompactIndex compact
                 && compact.getPartitionFilter().canPack()) {
             directory[segment] |= compact.getPartitionFilter().pack();
-            filterContent = compact.getContent();
+            SLOT.setRelease(slots, 2 * segment + 1, (Object) compact.getContent());
         }
-        SLOT.setRelease(slots, 2 * segment, (Object) index);
-        SLOT.setRelease(slots, 2 * segment + 1, (Object) filterContent);
+        return true;
+    }
+
+    /** Returns the segment's index to one caller only. The call that added it must have returned. */
+    @Nullable
+    BlockIndex removeIndex(int segment) {
+        SLOT.setRelease(slots, 2 * segment + 1, (Object) null);
+        return (BlockIndex) (Object) SLOT.getAndSet(slots, 2 * segment, (Object) null);
     }
 
     int getSegmentCount() {
