@@ -16,6 +16,7 @@ That run left no log of its pulls, so it is not known which of these acted. Each
 **Safety.** Only the choice and the time of pulls change. A cancelled pull is a failed one, and advances no watermark.
 
 **Liveness.** A pull is cancelled only in favour of a peer whose last pull was not slow. That mark does not expire, so two slow sources cannot cancel each other in turn.
+That argument missed [a source that fails](failing-source-cancels-slow-pull.md).
 
 **Cost.** A cancelled pull drops the rows that it has staged. A slow peer that is not awaited later compares the rows that the returning replica has imported.
 

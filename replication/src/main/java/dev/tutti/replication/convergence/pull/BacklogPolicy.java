@@ -68,8 +68,8 @@ final class BacklogPolicy {
     }
 
     /**
-     * Returns whether pull should leave its ranges to other sources. Their last pulls were not slow, so two slow sources
-     * cannot cancel each other's pulls in turn.
+     * Returns whether pull should leave its ranges to other sources. Their last pulls were neither slow nor failed, so
+     * two slow sources cannot cancel each other's pulls in turn, and a failing source cannot keep cancelling a slow one.
      */
     boolean shouldCancel(Pull pull, Predicate<ReplicaLink> isPullable, long nowNanos) {
         if (nowNanos - pull.getStartNanos() < settings.getStallThresholdMicros() * NANOS_PER_MICRO) {
@@ -91,7 +91,7 @@ final class BacklogPolicy {
                 pull.getMeanResponseNanos() > settings.getTickNanos() / SLOW_RESPONSES_PER_TICK, nowNanos);
     }
 
-    /** Returns whether another peer that is not slow can supply the backlog, so that link need not. */
+    /** Returns whether another peer that is neither slow nor failing can supply the backlog, so that link need not. */
     private boolean hasFasterSource(ReplicaLink link, Predicate<ReplicaLink> isPullable) {
         List<ReplicaLink> candidates =
                 link.replica.getLinks().stream().filter(isPullable).toList();
@@ -100,8 +100,9 @@ final class BacklogPolicy {
                 link.replica.getCompleteHlcTime() + thresholdMicros,
                 findMaxCompleteHlcTime(candidates) - thresholdMicros);
         return candidates.stream()
-                .anyMatch(
-                        other -> !other.peer.isSlowSource() && other.getReportedCompleteHlcTime() > minCompleteHlcTime);
+                .anyMatch(other -> !other.peer.isSlowSource()
+                        && !other.peer.hasLastBacklogPullFailed()
+                        && other.getReportedCompleteHlcTime() > minCompleteHlcTime);
     }
 
     private static long findMaxCompleteHlcTime(List<ReplicaLink> links) {

@@ -363,6 +363,7 @@ public final class PullScheduler {
                     lane.lastEndNanos = context.getNowNanos();
                     if (kind == LaneKind.BACKLOG) {
                         backlogPolicy.recordSourceSpeed(pull, context.getNowNanos());
+                        peer.recordBacklogPullOutcome(failure != null);
                     }
                     peer.recordPullEnd();
                     for (ReplicaLink link : links) {

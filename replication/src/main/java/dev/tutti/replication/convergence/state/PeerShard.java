@@ -49,6 +49,7 @@ public final class PeerShard {
     private long nextPullNanos;
     private boolean isSlowSource;
     private long sourceSpeedNanos;
+    private boolean hasLastBacklogPullFailed;
 
     PeerShard(Endpoint endpoint, int nodeId, long diskId, RestartTracker restarts, long nowNanos) {
         this.restarts = restarts;
@@ -320,6 +321,14 @@ public final class PeerShard {
 
     public boolean wasSlowSourceSince(long startNanos) {
         return isSlowSource && sourceSpeedNanos - startNanos >= 0;
+    }
+
+    public void recordBacklogPullOutcome(boolean hasFailed) {
+        hasLastBacklogPullFailed = hasFailed;
+    }
+
+    public boolean hasLastBacklogPullFailed() {
+        return hasLastBacklogPullFailed;
     }
 
     public boolean canPullAt(long nowNanos) {

@@ -2,12 +2,17 @@ package dev.tutti.simulator.scenario.antientropy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.bytes.Cbor;
+import dev.tutti.core.runtime.MessageType;
 import dev.tutti.replication.convergence.ConvergenceStatus;
 import dev.tutti.replication.convergence.pull.RangePull;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.model.Atom;
 import dev.tutti.simulator.scenario.Scenario;
+import dev.tutti.simulator.workload.Client;
+import dev.tutti.testkit.junit.ExpectedFailure;
 import dev.tutti.testkit.simulation.SimulatedNetwork;
 import dev.tutti.testkit.simulation.SimulatedNetwork.Message;
 import java.time.Duration;
@@ -23,6 +28,7 @@ import org.junit.jupiter.api.Test;
 class CatchUpCostTest {
     private static final int ROWS_PER_WRITE = 50;
     private static final Duration SLOW_PAGE_DELAY = Duration.ofMillis(300);
+    private static final Duration INGEST_INTERVAL = Duration.ofMillis(50);
 
     private record PullId(String receiver, String source, long startNanos) {}
 
@@ -89,17 +95,78 @@ class CatchUpCostTest {
         assertThat(getStatus(returning).unreadyRanges()).isEmpty();
     }
 
+    @Test
+    void finishesPullsFromSlowSurvivorIfTheOtherOneFails() {
+        createBacklog(100);
+        network.setDropFilter(message -> isPageRequestTo(message, otherSurvivor)
+                ? failRequest(message)
+                : isPageRequestTo(message, survivor) && delayMessage(message, SLOW_PAGE_DELAY));
+        returning.start();
+
+        scenario.simulation.runFor(Duration.ofMinutes(2));
+
+        assertThat(getStatus(returning).unreadyRanges()).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure("rows compared during the catch-up")
+    void comparesRowsInProportionToTheBacklogUnderIngest() {
+        long backlogRowCount = createBacklog(20);
+        long holdEndNanos =
+                scenario.simulation.getNowNanos() + Duration.ofSeconds(10).toNanos();
+        network.setDropFilter(message -> message.getRpcMethod().equals("pull.open")
+                && message.sender().address().equals(returning.getAddress())
+                && scenario.simulation.getNowNanos() < holdEndNanos
+                && failRequest(message));
+        returning.start();
+        scenario.simulation.runFor(Duration.ofSeconds(2));
+
+        // The pulls start late, as those of the last ranges do. All replicas receive the writes in that time.
+        var client = new Client(scenario.cluster, survivor, 0);
+        while (!getStatus(returning).unreadyRanges().isEmpty()) {
+            assertThat(Duration.ofNanos(scenario.simulation.getNowNanos() - holdEndNanos))
+                    .as("duration of the pulls")
+                    .isLessThan(Duration.ofSeconds(30));
+            var _ = client.write(scenario.createKey(nextKeyIndex++), ConsistencyLevel.ALL, _ -> List.of(createRows()));
+            long nextWriteNanos = scenario.simulation.getNowNanos() + INGEST_INTERVAL.toNanos();
+            scenario.simulation.runUntil(() -> {
+                samplePulls();
+                return scenario.simulation.getNowNanos() >= nextWriteNanos;
+            });
+        }
+
+        assertThat(getStatus(returning).counters().receivedRowCount()).isBetween(backlogRowCount, 2 * backlogRowCount);
+        assertThat(countComparedRows(id -> id.receiver().equals(returning.getAddress())))
+                .as("rows compared during the catch-up")
+                .isLessThanOrEqualTo(3 * backlogRowCount);
+    }
+
     /** Returns the number of rows that returning has missed. */
     private long createBacklog(int writeCount) {
         returning.getMachine().killProcess();
         for (int count = 0; count < writeCount; count++) {
-            Atom[] atoms = IntStream.range(0, ROWS_PER_WRITE)
-                    .mapToObj(row -> scenario.createValue(row, 1))
-                    .toArray(Atom[]::new);
-            var _ = scenario.write(survivor, ConsistencyLevel.QUORUM, scenario.createKey(nextKeyIndex++), atoms);
+            var _ = scenario.write(survivor, ConsistencyLevel.QUORUM, scenario.createKey(nextKeyIndex++), createRows());
         }
         scenario.simulation.runFor(Duration.ofSeconds(15));
         return (long) writeCount * ROWS_PER_WRITE;
+    }
+
+    private Atom[] createRows() {
+        return IntStream.range(0, ROWS_PER_WRITE)
+                .mapToObj(row -> scenario.createValue(row, 1))
+                .toArray(Atom[]::new);
+    }
+
+    /** Answers an RPC request with an error. Returns true, so that the drop filter discards the request. */
+    private boolean failRequest(Message request) {
+        byte[] payload = new ByteWriter()
+                .writeLong(request.getRpcCallId())
+                .writeBoolean(false)
+                .writeBytes(Cbor.encode("injected failure"))
+                .toByteArray();
+        return delayMessage(
+                new Message(request.target(), request.sender(), MessageType.RPC_RESPONSE, payload),
+                Duration.ofMillis(1));
     }
 
     private static boolean isPageRequestTo(Message message, SimulatedNode source) {
