@@ -39,6 +39,8 @@ With the limiter, 8% of its hedges won. Both runs had `disk.max_concurrent_reads
 
 A first version counted a hedge as useful only if it also answered within the hedge delay. `HedgeTest.hedgesEveryReadOfStalledDisk` failed with it, since a healthy disk can be slower than that.
 
+A [later fix](../bugs/replication/reads-wait-until-overdue.md) added one hedge per 50 ms, which these runs did not have.
+
 ## Steps of one confirmed read
 
 Counted in the code, for a coordinator that is a replica and a connection on another shard. Storage and `cql` are not included.

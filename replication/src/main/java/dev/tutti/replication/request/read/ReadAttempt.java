@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks as few replicas as the consistency level needs, best first, and replaces those that refuse or are slow. */
 abstract class ReadAttempt extends Attempt {
+    /** A hedge to a stale replica can cost a read repair, so it waits for this many further hedge delays. */
+    private static final int STALE_HEDGE_DELAY_MULTIPLE = 8;
+
     final ReadRequest read;
     final ReadCommand command;
     final int aliveMask;
@@ -35,6 +38,7 @@ abstract class ReadAttempt extends Attempt {
     private int bypassedMask;
 
     private boolean isAwaitingHedgeCredit;
+    private boolean hasDeferredHedge;
 
     ReadAttempt(
             ReadRequest read,
@@ -174,7 +178,14 @@ abstract class ReadAttempt extends Attempt {
         for (int mask = getAwaitedMask() & route.remoteMask; mask != 0; mask &= mask - 1) {
             route.getFirstPeer(mask).recordLateOrRefusedRequest(nowNanos);
         }
-        if (isOverdue || getSucceededMask() != 0) {
+        if (!isOverdue && !hasDeferredHedge && isBestSpareStale(nowNanos)) {
+            hasDeferredHedge = true;
+            context.shard
+                    .loop()
+                    .schedule(
+                            STALE_HEDGE_DELAY_MULTIPLE * context.hedgePolicy.getDelayNanos(),
+                            new DeferredHedge(context.attempts, getId()));
+        } else if (isOverdue || getSucceededMask() != 0) {
             var _ = tryAskSpareReplica(isOverdue, nowNanos);
         } else if (getSpareMask() != 0) {
             isAwaitingHedgeCredit = true;
@@ -208,18 +219,22 @@ abstract class ReadAttempt extends Attempt {
         return policy.getUsefulMask(getSucceededMask()) & getIdleMask() & aliveMask;
     }
 
+    private boolean isBestSpareStale(long nowNanos) {
+        int spareMask = getSpareMask();
+        return spareMask != 0 && getRank(selectReplica(spareMask, nowNanos), nowNanos) == CoordinatorPeer.Rank.STALE;
+    }
+
     /** Call this once the attempt has a quorum. */
     final void recordLatency(long nowNanos) {
         context.hedgePolicy.recordRead(nowNanos - startNanos);
         read.reads.sourceHedges.recordRead((bypassedMask & ~getSucceededMask()) != 0);
     }
 
-    /** A cold, stale, unresponsive or bootstrapping replica would add load and answer later than the slow one. */
+    /** A cold, unresponsive or bootstrapping replica would add load and answer later than the slow one. */
     private boolean mayAnswerSooner(int spareMask, long nowNanos) {
         int slot = selectReplica(spareMask, nowNanos);
         CoordinatorPeer.Rank rank = getRank(slot, nowNanos);
         return (route.retainedMask & (1 << slot)) != 0
-                && rank != CoordinatorPeer.Rank.STALE
                 && rank != CoordinatorPeer.Rank.NOT_SERVING
                 && rank != CoordinatorPeer.Rank.UNRESPONSIVE;
     }
@@ -277,6 +292,16 @@ abstract class ReadAttempt extends Attempt {
         return context.shard.cluster().getLiveness().getNodeStatus(peer.nodeId) != NodeStatus.SERVING
                 ? CoordinatorPeer.Rank.NOT_SERVING
                 : rank;
+    }
+
+    /** Holds attemptId, so that the timer does not retain the answers of a finished attempt. */
+    private record DeferredHedge(AttemptTable attempts, long attemptId) implements Runnable {
+        @Override
+        public void run() {
+            if (attempts.get(attemptId) instanceof ReadAttempt attempt) {
+                attempt.hedge(false);
+            }
+        }
     }
 
     /** A local read may outlast the attempt, and must not retain the other answers. */

@@ -1,6 +1,7 @@
 package dev.tutti.replication.request.read;
 
 import dev.tutti.core.runtime.EventLoop;
+import java.util.concurrent.TimeUnit;
 import org.agrona.collections.LongArrayQueue;
 
 /**
@@ -26,12 +27,17 @@ final class SourceHedgeLimiter {
 
     private static final int MAX_CREDIT = 16 * HEDGE_COST;
 
+    /** While reads wait, one hedge per interval is free. If it is useful, it earns the credit for the next one. */
+    private static final long REFILL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
     private final EventLoop loop;
     private final Attempts attempts;
     private final Runnable startTask = this::startHedges;
+    private final Runnable refillTask = this::refillCredit;
     private final LongArrayQueue waitingIds = new LongArrayQueue(Long.MIN_VALUE);
     private int credit = MAX_CREDIT;
     private boolean isStartScheduled;
+    private boolean isRefillScheduled;
 
     SourceHedgeLimiter(EventLoop loop, Attempts attempts) {
         this.loop = loop;
@@ -40,16 +46,37 @@ final class SourceHedgeLimiter {
 
     /** A slow read earns credit too, since none may complete while a disk stalls. */
     void requestHedge(long attemptId) {
-        while (!waitingIds.isEmpty() && !attempts.needsHedge(waitingIds.peekLong())) {
-            waitingIds.pollLong();
-        }
+        removeObsoleteRequests();
         waitingIds.addLong(attemptId);
         addCredit(1);
+        scheduleRefill();
     }
 
     /** @param hadUsefulHedge whether a hedge has answered the read before the slow replica */
     void recordRead(boolean hadUsefulHedge) {
         addCredit(hadUsefulHedge ? USEFUL_HEDGE_CREDIT : 1);
+    }
+
+    private void scheduleRefill() {
+        if (!isRefillScheduled) {
+            isRefillScheduled = true;
+            loop.schedule(REFILL_INTERVAL_NANOS, refillTask);
+        }
+    }
+
+    private void refillCredit() {
+        isRefillScheduled = false;
+        removeObsoleteRequests();
+        if (!waitingIds.isEmpty()) {
+            addCredit(Math.max(0, HEDGE_COST - credit));
+            scheduleRefill();
+        }
+    }
+
+    private void removeObsoleteRequests() {
+        while (!waitingIds.isEmpty() && !attempts.needsHedge(waitingIds.peekLong())) {
+            waitingIds.pollLong();
+        }
     }
 
     private void addCredit(int addedCredit) {

@@ -63,6 +63,22 @@ class HedgeTest {
         requireAnswersInTime(responses);
     }
 
+    @Test
+    void hedgesEveryReadOfPausedReplica() {
+        findFirstPeer().getProcess().pause();
+
+        requireAnswersInTime(startReads());
+    }
+
+    @Test
+    void hedgesReadsOfStalledDiskAfterUselessHedgesHaveSpentTheCredit() {
+        scenario.cluster.getNodes().forEach(node -> stallDisk(node, 8));
+        requireAnswersInTime(startReads(keys.subList(0, 20)));
+        stallDisk(coordinator, 10_000);
+
+        requireAnswersInTime(startReads(keys.subList(20, 40)));
+    }
+
     private static void stallDisk(SimulatedNode node, long durationMillis) {
         node.getProcess().stallDisk(TimeUnit.MILLISECONDS.toNanos(durationMillis));
     }
@@ -75,8 +91,12 @@ class HedgeTest {
     }
 
     private List<CompletableFuture<List<Atom>>> startReads() {
+        return startReads(keys);
+    }
+
+    private List<CompletableFuture<List<Atom>>> startReads(List<PartitionKey> readKeys) {
         var client = new Client(scenario.cluster, coordinator, 0);
-        return keys.stream().map(key -> client.read(key, QUORUM)).toList();
+        return readKeys.stream().map(key -> client.read(key, QUORUM)).toList();
     }
 
     private void requireAnswersInTime(List<CompletableFuture<List<Atom>>> responses) {

@@ -9,6 +9,7 @@ import dev.tutti.simulator.model.Atom;
 import dev.tutti.simulator.model.Operation.Outcome;
 import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.testkit.simulation.SimulatedNetwork.Message;
+import dev.tutti.testkit.simulation.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,6 +79,33 @@ class StaleReplicaTest {
         for (int index = 0; index < KEY_COUNT; index++) {
             assertThat(scenario.getCopy(stale, scenario.createKey(index))).containsExactly(index + 1);
         }
+    }
+
+    @Test
+    void hedgesToStaleReplicaIfCurrentOneIsPaused() {
+        var _ = scenario.request(writer, client -> client.read(scenario.createKey(0), ConsistencyLevel.ALL));
+        scenario.getNode(1).getProcess().pause();
+        long startNanos = scenario.simulation.getNowNanos();
+
+        List<Atom> atoms =
+                scenario.request(writer, client -> client.read(scenario.createKey(1), ConsistencyLevel.QUORUM));
+
+        assertThat(atoms).extracting(Atom::value).containsExactly(2);
+        assertThat(Duration.ofNanos(scenario.simulation.getNowNanos() - startNanos))
+                .isLessThan(Duration.ofMillis(100));
+    }
+
+    @Test
+    void readsNoStaleReplicaIfCurrentOneIsBrieflyLate() {
+        var _ = scenario.request(writer, client -> client.read(scenario.createKey(0), ConsistencyLevel.ALL));
+        SimulatedProcess current = scenario.getNode(1).getProcess();
+        current.pause();
+        scenario.simulation.schedule(Duration.ofMillis(5).toNanos(), current::resume);
+        readRequests.clear();
+
+        readKeys(writer);
+
+        assertThat(countRequestsTo(stale)).isZero();
     }
 
     @Test
