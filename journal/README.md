@@ -447,6 +447,7 @@
 - [Deleted rows of a cached wide partition returned after a purge](bugs/replication/deleted-rows-return.md)
 - [An emptied cell read as a zero-length value after the clocks stepped back](bugs/replication/emptied-cell-revived.md)
 - [With a replica down, a compaction made reads behind expired rows take seconds](bugs/replication/expired-cells-differ.md)
+- [A failing source kept cancelling the pulls from a slow one](bugs/replication/failing-source-cancels-slow-pull.md)
 - [`status --require-converged` passed while copies lacked writes](bugs/replication/false-convergence-after-stop.md)
 - [Four ways in which a forwarded statement waited or timed out without a fault](bugs/replication/forwarded-statements-starve.md)
 - [A node that returned from a partition repaired every read](bugs/replication/healed-node-repairs-every-read.md)
@@ -464,6 +465,7 @@
 - [A failed read repair blamed a restart](bugs/replication/read-repair-failure-unnamed.md)
 - [A QUORUM read failed if its two replicas differed and had no link](bugs/replication/read-repair-needs-replica-link.md)
 - [Read repairs used up a full replica's reserve, and it stayed full](bugs/replication/read-repair-takes-reserve.md)
+- [Reads waited until they were overdue, although a hedge would have won](bugs/replication/reads-wait-until-overdue.md)
 - [A write that had been read was reported as refused](bugs/replication/refused-write-was-visible.md)
 - [The return of a rack overloads the cluster](bugs/replication/return-overloads-cluster.md)
 - [Slow repair with many keyspaces did not repeat](bugs/replication/slow-repair-many-keyspaces.md)
