@@ -33,7 +33,11 @@ The disk then serves less than the load, so a short delay keeps itself alive. On
 | **A window that follows the latency** | Built |
 
 [An adaptive limit](direct-reads.md#the-loader) had been rejected, because a busy loop looks like a slow disk. The window therefore uses a lower bound: a read's age at the last poll that did not find it.
-Reads that have completed, and that the loop has not taken yet, do not count toward the window. The reference is the least latency ever seen, since one that forgets would rise under lasting overload.
+Reads that have completed, and that the loop has not taken yet, do not count toward the window. The reference is the least mean latency of a round, since one that forgets would rise under lasting overload.
+
+The first version never raised its reference. A model-run tester then gave a device with reads of 10 ms five fast ones, and the node refused half of 1,500 reads/s until its restart.
+So a device that takes over 2 ms for 250 ms under the smallest window now sets a new reference, and a greater `disk.max_concurrent_reads` raises the smallest window too.
+One shard cannot tell a parallel device of 1 to 2 ms that was once much faster from a disk that other shards saturate. On such a device the window stays at its minimum.
 
 ## Result
 

@@ -12,7 +12,7 @@ class ReadWindowTest {
 
     @Test
     void keepsNineShardsBelowTheKernelsQueueSizeOnASaturatedDevice() {
-        window.recordCompletion(0, 90_000);
+        runFastReads();
 
         int peakSize = runBacklog(size -> 9L * size * 10_000);
 
@@ -25,8 +25,32 @@ class ReadWindowTest {
     }
 
     @Test
+    void growsOnAParallelDeviceThatHasBecomeSlow() {
+        runFastReads();
+
+        runBacklog(_ -> 10_000_000);
+
+        assertThat(window.getSize()).isEqualTo(MAX_SIZE);
+    }
+
+    @Test
+    void staysSmallAfterAPauseOfASaturatedDevice() {
+        runFastReads();
+        for (int count = 0; count < window.getSize(); count++) {
+            window.recordCompletion(900_000_000, 900_000_000);
+        }
+
+        assertThat(9 * runBacklog(size -> 9L * size * 10_000)).isLessThan(128);
+    }
+
+    @Test
+    void startsAtAQuarterOfALargeMaximum() {
+        assertThat(new ReadWindow(256).getSize()).isEqualTo(64);
+    }
+
+    @Test
     void growsForALoopThatFindsCompletionsLate() {
-        window.recordCompletion(0, 90_000);
+        runFastReads();
         for (int count = 0; count < 1_000; count++) {
             window.recordLimitedRead();
             window.recordCompletion(0, 5_000_000);
@@ -42,7 +66,7 @@ class ReadWindowTest {
             window.recordCompletion(0, 100_000);
         }
 
-        assertThat(window.getSize()).isEqualTo(ReadWindow.MIN_SIZE);
+        assertThat(window.getSize()).isEqualTo(8);
     }
 
     @Test
@@ -54,6 +78,12 @@ class ReadWindowTest {
         }
 
         assertThat(smallWindow.getSize()).isEqualTo(2);
+    }
+
+    private void runFastReads() {
+        for (int count = 0; count < 64; count++) {
+            window.recordCompletion(0, 90_000);
+        }
     }
 
     /** Keeps the window full, and returns its greatest size. latencyNanos maps a size to the device's latency. */
