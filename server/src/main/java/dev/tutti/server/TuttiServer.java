@@ -395,6 +395,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, StartupLis
             WarmUp.runWhileIdle(
                     configuration,
                     getScratchDirectory(),
+                    fileSystem.getUsableBytes(dataDirectory.getPath()),
                     services.requestMonitor()::getOfferedRequestsPerSecond,
                     () -> stopSignal.isRaised() || state != ProcessState.SERVING);
             stack.reserveProcessors();

@@ -311,6 +311,7 @@ class TuttiServerTest {
         WarmUp.runWhileIdle(
                 longTimeout,
                 scratchDirectory,
+                Long.MAX_VALUE,
                 () -> hasLoadArrived.getAndSet(hasLoadArrived.get() || Files.exists(scratchDirectory)) ? 50_000 : 0,
                 () -> {
                     assertThat(checkCount.incrementAndGet()).isLessThan(10);
@@ -318,6 +319,23 @@ class TuttiServerTest {
                 });
 
         assertThat(hasLoadArrived).isTrue();
+        assertThat(scratchDirectory).doesNotExist();
+    }
+
+    @Test
+    void writesNoScratchFilesBehindAnOpenPortOnANearlyFullDisk() {
+        Path scratchDirectory = directory.resolve("warm-up");
+
+        WarmUp.runWhileIdle(
+                configuration.withOverrides(Map.of("warm_up_timeout", "100s")),
+                scratchDirectory,
+                300L << 20,
+                () -> 0,
+                () -> {
+                    assertThat(scratchDirectory).doesNotExist();
+                    return false;
+                });
+
         assertThat(scratchDirectory).doesNotExist();
     }
 

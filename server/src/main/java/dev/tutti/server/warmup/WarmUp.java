@@ -49,6 +49,9 @@ public final class WarmUp {
     /** With fewer, a node that catches up has no time for both the rehearsals and the compilation of the request path. */
     private static final int MIN_FULL_PLAN_PROCESSOR_COUNT = 6;
 
+    /** Storage reserves up to 1.25 GiB. With less than this, the scratch files could make it refuse the clients' writes. */
+    private static final long MIN_IDLE_USABLE_BYTES = 2L << 30;
+
     /** Long enough for the scratch nodes to take the missed writes for a backlog. */
     private static final long OUTAGE_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
 
@@ -121,15 +124,18 @@ public final class WarmUp {
     /**
      * Warms up a node whose client port is open, at a low priority, for at most warm_up_timeout. It ends once the
      * clients' requests are frequent enough to have the code compiled.
+     *
+     * @param usableBytes the free space of the disk that holds scratchDirectory
      */
     public static void runWhileIdle(
             Configuration configuration,
             Path scratchDirectory,
+            long usableBytes,
             LongSupplier requestsPerSecond,
             BooleanSupplier isCancelled) {
         BooleanSupplier isUnneeded =
                 () -> isCancelled.getAsBoolean() || requestsPerSecond.getAsLong() > MAX_IDLE_REQUESTS_PER_SECOND;
-        if (!isUnneeded.getAsBoolean()) {
+        if (usableBytes >= MIN_IDLE_USABLE_BYTES && !isUnneeded.getAsBoolean()) {
             LOGGER.info("Warming up on a scratch cluster until the clients' load arrives");
             long deadlineNanos = System.nanoTime() + configuration.node().warmUpTimeoutNanos();
             var _ = runScratchCluster(

@@ -1,0 +1,9 @@
+# The warm-up behind an open port makes a nearly full disk refuse writes
+
+**Found** by a model-run tester of 95d6301a. A node with 27 MiB above its reserve restarted alone, and refused a tenth of 45 writes a second as `Overloaded`.
+
+**Cause.** The scratch cluster writes 55 MiB or more to the data directory, now while clients are served.
+
+**Fix.** That warm-up needs 2 GiB of free space, which exceeds the usual reserve by more than the scratch files. A node whose reserve is larger, because of a huge partition or a setting, can still meet it.
+
+**Test.** `writesNoScratchFilesBehindAnOpenPortOnANearlyFullDisk`.
