@@ -362,6 +362,7 @@
 - [Sorted files exhausted the descriptors](bugs/limits/descriptor-exhaustion.md)
 - [Expensive reads that failed put their connections in the cheapest class](bugs/limits/failed-counts-look-cheap.md)
 - [A schema change after a failed one skipped the survey of the heaps](bugs/limits/heap-survey-skipped-after-timeout.md)
+- [The warm-up behind an open port makes a nearly full disk refuse writes](bugs/limits/idle-warm-up-fills-disk.md)
 - [Statements that end at once blocked the loop](bugs/limits/inline-statements-block-loop.md)
 - [Invalid frames were accepted](bugs/limits/invalid-frames-accepted.md)
 - [A peer's message that broke an invariant was applied, or stopped the node](bugs/limits/invalid-peer-messages.md)
@@ -373,6 +374,7 @@
 - [The page cache of system tables retained large paging states](bugs/limits/page-cache-retains-paging-state.md)
 - [Short invalid statements filled the heap for good](bugs/limits/parser-cache-leak.md)
 - [One statement of a role without rights stopped a node](bugs/limits/parser-stack-overflow.md)
+- [One fast read keeps the window of disk reads small](bugs/limits/read-window-stays-at-minimum.md)
 - [A long prepared statement was compiled on the loop after each schema change](bugs/limits/recompilation-on-the-loop.md)
 - [One statement that repeats a value stopped the node](bugs/limits/repeated-value-expansion.md)
 - [Each reset connection logged a warning](bugs/limits/reset-connection-log-flood.md)
@@ -554,6 +556,7 @@
 ## bugs/storage
 
 - [Compaction beside large values wrote thousands of tiny files](bugs/storage/compaction-tiny-files.md)
+- [A bad sector in an unfinished file stops the node](bugs/storage/damaged-output-stops-node.md)
 - [A background thread suspends a shard through the index cache's lock](bugs/storage/index-cache-lock-suspends-loops.md)
 - [One SELECT behind many range tombstones stopped every replica](bugs/storage/range-tombstone-read.md)
 - [Range deletes made a partition unreadable](bugs/storage/range-tombstones-unreadable.md)

@@ -2,6 +2,7 @@ package dev.tutti.storage.file;
 
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.bytes.MalformedDataException;
 import dev.tutti.core.runtime.FileHandle;
 import java.io.IOException;
 import org.agrona.collections.IntArrayList;
@@ -79,7 +80,12 @@ final class FullKeyIndexBuilder {
             int end = content.length - keys.length() + root.getKeyOffset(entry) - gapBytes;
             sink.appendBytes(content, start, end - start);
             var key = new DetachedKey(0, keyGaps.getInt(gap + 1), keyGaps.getInt(gap + 2));
-            sink.appendBytes(key.readCopy(file, checksumSeed, root, entry), 0, key.length());
+            try {
+                sink.appendBytes(key.readCopy(file, checksumSeed, root, entry), 0, key.length());
+            } catch (MalformedDataException e) {
+                // The rows are intact in the writer's source, so this is a failed write.
+                throw new IOException("the unfinished file is damaged at offset=" + root.getBlockOffset(entry), e);
+            }
             gapBytes += key.length();
             start = end;
         }
