@@ -371,6 +371,7 @@
 - [One earlier expensive read put a light client in the expensive class](bugs/limits/light-client-refused-after-one-count.md)
 - [Long keys stopped a node at every start](bugs/limits/long-keys-crash-loop.md)
 - [Slow reads on many connections starved a light client](bugs/limits/many-connections-starve-light-client.md)
+- [Overloaded nodes exceeded their memory limit outside the heap](bugs/limits/native-memory-exceeds-limit.md)
 - [The page cache of system tables retained large paging states](bugs/limits/page-cache-retains-paging-state.md)
 - [Short invalid statements filled the heap for good](bugs/limits/parser-cache-leak.md)
 - [One statement of a role without rights stopped a node](bugs/limits/parser-stack-overflow.md)

@@ -104,7 +104,7 @@ Twenty-one of the 50 generators kept 97,000 of their 110,000 operations/s or mor
 
 ## What later runs change in the table
 
-The 150 machines were not run again. These results come from 3 to 12 nodes, and each changes one line of the tables above.
+These results come from 3 to 12 nodes, between runs 2 and 3. Each changes one line of the tables above.
 
 | Line | Later result | Consequence |
 |---|---|---|
@@ -114,7 +114,7 @@ The 150 machines were not run again. These results come from 3 to 12 nodes, and 
 | A request: why the last were last | [A real-time log and a higher priority for the collector](ten-times-memory.md#four-further-machines) cut the log's preemptions from 490 to 610 ms a run to under 60, on different machines | The windows still miss 5 ms at 55,000 operations/s and above. The first obstacle is the second of the kill, mostly in the client |
 | Restart | After a [power loss with a rack down](power-loss-with-a-rack-down.md), a node's ranges served QUORUM 10 to 13 s after its start. Its client port opened after 17 to 19 s | The warm-up still decides when the port opens. The ranges do not wait for it |
 
-## Run 3: the question
+## Run 3: commit 3eaaf683, with six shards
 
 Run 2 left two misses: 23% of the requests failed with a rack down, and the last node caught up after 88 s, where the median took 14 s. Since then, a coordinator limits its requests for each replica,
 and the catch-up and the read path have changed. Three nodes cannot show whether that helps, because every range has the same replicas there, and no machine is the slowest of a hundred.
@@ -124,3 +124,101 @@ and the catch-up and the read path have changed. Three nodes cannot show whether
 - At that size and rate, does a power loss or one slow machine cause a wrong answer, or leave a difference that `tutti verify` finds?
 
 The targets name 150 machines, so no smaller cluster answers them.
+
+### The answer
+
+One run. **Both targets were missed**, and no answer was wrong. **The run's sizes were badly chosen.** Six shards had a heap of 1,400 MiB under a limit of 2,000 MiB, so that the data was ten times memory.
+Under overload the heap was too small, and so was the rest: [the kernel killed 44 nodes](../bugs/limits/native-memory-exceeds-limit.md) for exceeding the limit. Nothing restarted them before the power losses did.
+A rehearsal on three machines had shown 495 MiB outside the heap, and allocation stalls on one node. The sizes should have been changed then.
+
+| | Target | Run 2 | Run 3 |
+|---|---|---|---|
+| Rack down | 5.5 million/s, and under 0.1% fail | 4.25 million/s; 23% | **4.71 million/s; 14.2%** |
+| Its first 25 s, before any node was killed for its memory | | | **4.91 million/s; 9.4%** |
+| Until the copies agree: half; last | Twice the median | 14; 88 s | 24; **261 s**. Of 50 nodes, 27 took 17 to 27 s. Each of the others had a killed peer, and waited for it |
+| Until a node has pulled its backlog from its live peers: half; last | | | 22; 28 s |
+
+So the catch-up showed no tail of its own, but this run does not prove the second target. The two runs differ in code, shards, sizes and machines, and no gain can be assigned to one change.
+**The network cannot judge 5 ms:** its bare round trip took 15 ms under the healthy load, with a p99 of 81 ms.
+
+### Method
+
+The 150 servers had 8 vCPUs (AMD EPYC, family 25) and 21.6 to 22.0 GB of files each, which is 33.6 billion rows in all. Fifty generators had machines of their own, with six sessions and 15.3 million listeners each.
+They offered 110,000 operations/s each, with Zipf keys, through all of these faults. A failure is any request that did not succeed, including those that a generator dropped unsent.
+
+| Second | Fault |
+|---|---|
+| 0 | After about 100 s of load, rack 1 is killed. It restarts at second 60 |
+| 155 | One node gets 16 busy competitors for 25 s, and then a disk of 2,000 operations/s for 20 s |
+| 210 | Rack 2 loses power. It starts at second 241 |
+| 300 | All nodes lose power. They start at second 306 |
+
+### Where the time went
+
+Shares are of the median machine's eight processors, as in run 1. These processors wrote the files as fast as those of run 1, so its limits apply.
+
+| Phase | Limit, and how it is counted | Half; 90%; last | Computing | Sending | Disk | Waiting | Why the last were last |
+|---|---|---|---|---|---|---|---|
+| A request, healthy | 30 ms: two bare round trips under the load, and one disk read | Typical 59 ms; slowest 1% 348 ms. Of 5.50 million/s, 647 requests failed in all | 42% | 23% | 15,000 reads/s of 0.3 ms | 31% idle, 3% stolen. Shards waited 1.2 cores for their own processors | Preemption caused 89% of the slow requests |
+| A request, rack down | 27 ms | Typical 47 ms; **14.2% fail or are not sent** | 50% | 23% | 20,000 reads/s of 0.3 ms | 24% idle, 2% stolen. Shards waited 1.9 cores | Allocation stalls, slow machines and three killed survivors: see below |
+| The rack is known down; excluded | 1 s; 19 s | 9.0; 9.1; 13 s and 24; 24; 25 s | | | | For fixed timeouts | The last one had allocation stalls |
+| Restart, until the admin port answers | 5 s: a start on an idle machine | 9; 10; 14 s | | | | For processors | The last two lost 2.3 and 2.4 cores |
+| Restart, until the backlog is pulled | 12 s, as in run 1 | 22; 25; 28 s | 62%, of which half was the warm-up and the compiler | 13% | 3,100 reads/s | 22% idle, 2% stolen. Shards waited 1.7 cores | No tail. Two of the last three lost over 2 cores. One node pulled three ranges again after 65 s |
+| Restart, until the copies agree | The same | 24; **260; 261 s** | | | | For a dead peer | A fault: 11 survivors had been killed for their memory |
+| Restart, until the client port is open | The same | 28; 29; 30 s | The warm-up and the compiler took 2.4 cores | | | For the warm-up's timeout | No tail |
+| A request, in the first 30 s of the return | 30 ms | Typical 352 ms; **29% fail**, at 3.86 million/s | | | 17,000 reads/s of 0.4 ms | 96 of the 100 survivors had allocation stalls | Eight more survivors were killed within 34 s |
+| `tutti verify`, idle | 150 s: the time in which the median machine wrote the same files | 210 s in all | | | 120 MB/s | | |
+
+A healthy node spent 91 µs on an operation, polling included: 77 in the shards, 4 in the log, 2.4 in the collector and 8 elsewhere. That is 3.5 times the limit of 26 µs.
+A survivor spent 82 µs, of which 60 were in the shards and 7.5 in the collector.
+
+### The failures with a rack down
+
+| Kind, at the generators | Requests | Cause |
+|---|---|---|
+| `ClientOverflow` | 27.8 million | A session had 16,000 requests in flight. It serves several replica sets, so one slow node also costs requests for the others |
+| `Unavailable` | 10.4 million | Three survivors were killed after 28, 32 and 36 s, which left 6% of the ring with one replica. About 66,000 came earlier, for a reason that was not found |
+| `Overloaded` | 6.9 million | The nodes refused 740,000 attempts a second, most of which the drivers retried |
+| `DriverTimeout` | 1.3 million | No response came within 12 s |
+| `ReadTimeout`, `WriteTimeout` | 87,000 | A replica took over 2 s |
+| `ClosedConnection`, `ReadFailure`, `WriteFailure` | 107,000 | Nearly all were in flight at a kill. Another 59,000 fell into the window before the outage |
+
+The nodes also counted 35 `invalid` errors a second, which no generator reported. They may be timestamps that were over 15 s old, of requests that the driver had given up.
+
+The next table covers seconds 2 to 27, before any survivor was killed. Each is offered about 55,000 operations/s, and errors include the drivers' retries.
+
+| Survivors | Stolen cores | Served/s | Errors/s | Shards: running; waiting for a processor | Idle cores | Collector's cores | Nodes with allocation stalls |
+|---|---|---|---|---|---|---|---|
+| First quarter by stolen cores | 0.03 | 54,200 | 4,600 | 3.1; 1.5 | 2.0 | 0.29 | 2 of 25 |
+| Second | 0.1 | 52,900 | 4,900 | 3.0; 1.7 | 1.9 | 0.34 | 7 |
+| Third | 0.2 | 51,400 | 8,400 | 2.9; 1.9 | 1.7 | 0.42 | 13 |
+| Last | 1.0 | 39,200 | 20,200 | 2.6; 2.0 | 1.5 | 0.47 | 18 |
+| The 60 without an allocation stall | 0.2 | 54,400 | 3,400 | 3.0; 1.7 | 1.9 | 0.31 | |
+| The 30 whose threads stalled for over 1 s in all | 0.7 | 38,600 | 23,100 | 2.6; 1.9 | 1.6 | 0.51 | |
+
+Ten nodes returned 46% of the errors. Six of them lost 1.4 to 3.3 cores, and all ten had allocation stalls. One more had a disk that took 6 ms for a read. Ten of the 50 generators lost under 0.5% of their requests, and the worst lost 58%.
+
+### What stands in the way
+
+- **An overloaded node with this heap collapses, instead of serving its share.** One lost only 0.3 cores, yet served 1,000 to 4,000 operations/s from the fifth second to the end of the outage, and refused 30,000 to 86,000.
+  In the first ten seconds its young collections came to run back to back, and took up to 0.9 s. No survivor had an allocation stall while healthy. Whether the stalls begin the collapse or follow from its queues was not isolated.
+- **Memory outside the heap is not bounded.** It was 480 MiB when healthy, and reached 580 MiB under overload. The block cache never got any memory.
+- **Shards wait for their processors while two cores idle.** The tunnel and the kernel take 1.8 cores, and probably preempt the pinned threads. A run without pinning was not made.
+- **The return is harder than the outage.** From 10 to 30 s after the restart, 3.54 million operations/s succeeded and 36% failed. That is while the survivors serve the pulls, and before the returned nodes take clients.
+- **Six shards with a fitting heap need a larger disk.** The default is 512 MiB of heap per shard, with as much again outside it. Ten times that is 64 GB, and these disks hold 32 GiB. The next run should keep the memory, and give up the ratio.
+
+### The search for wrong answers
+
+| Check | Result |
+|---|---|
+| The generators checked each of 2.3 billion successful operations. They did not read their rows back at the end | No wrong answer |
+| Two recorders, counters and conditional updates, at 3,500 requests/s from about second 150, with their final reads | No wrong answer |
+| `tutti verify` | All 33.6 billion rows were identical |
+| The slow machine | Its coordinated rate fell from 37,000/s to 19,000/s beside the competitors, and was 34,000/s with the slow disk. It refused under one request a second as overloaded. Its ranges' other failures cannot be told from those of the dead nodes |
+| The power loss of rack 2 | **16% failed while it was down**, nearly all as `Unavailable`, because nodes of rack 3 were still dead. Its return overloaded the survivors: 49% failed for 20 s, and 31 more nodes were killed |
+| The power loss of all nodes | The client ports opened after 10; 14; 15 s, and the copies agreed after 12; 15; 16 s. Under 0.2% failed from 45 s after the start. The drivers reported 4,365 `UnexpectedResponse` in the first 30 s, which was not explained |
+
+The power loss dropped the unsynced writes of one volume of 8 GiB. On each node, that held `log/`, `cluster/` and `shard0/`, through symbolic links. **The data files and manifests of the other five shards lost nothing.**
+The start script deleted the markers. An unsynced control file was gone after 198 of the 200 power losses. The [earlier limits](power-loss-with-a-rack-down.md#method-and-what-it-does-not-show) of this method apply too.
+
+In the rehearsal, one of the two survivors lost 5.2 of its 8 cores to the hypervisor. The three nodes served 110,000 operations/s without an error, and 56,000 with a node down.
