@@ -11,7 +11,7 @@ a heap of 1,400 MiB and a limit of 2,000 MiB. That is a larger share for the hea
 | After 100 s of healthy load | 481; 490; 505 |
 | After 50 s with a rack down | 513; 540; 575 |
 | 90 s after its return | 545; 560; 578 |
-| At a kill | 550 to 583 |
+| At a kill | 550 to 584 |
 
 **Cause, as far as it is known.** Nothing bounds this memory, and it did not fall after the overload. The block cache was empty, so the node had nothing to give back.
 On 50 idle nodes afterwards, glibc had 64 arenas with about 410 MiB, of which half was free. `jcmd System.trim_native_heap` returned 73 to 113 MiB.
