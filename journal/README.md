@@ -309,6 +309,7 @@
 - [A rebuild discarded the only intact copy of a range](bugs/disk-proofs/rebuild-discards-intact-copy.md)
 - [A rebuild discarded the writes that a restored node had acknowledged](bugs/disk-proofs/rebuild-discards-restored-writes.md)
 - [Restarts beside another fault end QUORUM](bugs/disk-proofs/restarts-beside-faults.md)
+- [The handover of a restored disk timed out beside a rebooted peer](bugs/disk-proofs/restored-handover-times-out.md)
 - [A node that returned to its former machine served stale reads](bugs/disk-proofs/return-to-old-address-stale-reads.md)
 - [An old disk answered for a keyspace that was newer than its copy](bugs/disk-proofs/rollback-forgotten-for-later-keyspace.md)
 - [Swapped addresses made intact disks look rolled back](bugs/disk-proofs/swapped-address-false-rollback.md)

@@ -8,6 +8,6 @@
 
 **Fix.** When a rollback is detected, a replica that may have served logs its own watermark. Before its discard, it [hands over](../../design/undetectable-faults.md#writes-that-a-restored-node-has-acknowledged) the atoms above that.
 
-**Cost.** Such a rebuild starts after those atoms have been written again, or after five minutes if no peer acknowledges them.
+**Cost.** Such a rebuild starts after those atoms have been written again, or after five minutes if no peer acknowledges them [although all are reachable](restored-handover-times-out.md).
 
 **Tests.** `RestoredWritesTest`.

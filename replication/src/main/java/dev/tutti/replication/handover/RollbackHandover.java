@@ -26,7 +26,7 @@ public record RollbackHandover(
     private static final Logger LOGGER = LoggerFactory.getLogger(RollbackHandover.class);
 
     @Override
-    public CompletableFuture<Void> handOverRanges(int keyspaceId, long[] watermarks, BitSet ranges) {
+    public CompletableFuture<Void> handOverRanges(int keyspaceId, long[] watermarks, BitSet pendingRanges) {
         ClusterMetadata metadata = cluster.getMetadata();
         List<Integer> tableIds = metadata.getTables(keyspaceId).stream()
                 .filter(table -> !table.hasCounters())
@@ -39,8 +39,8 @@ public record RollbackHandover(
         var client = new HandoverClient(loop, rpc, metadata, diskId, settings);
         var selection = new UnrepairedScan.Selection(
                 tableIds, () -> Map.of(keyspaceId, new StoredWatermarks(watermarks.clone(), new BitSet())));
-        var handover = new ShardHandover(loop, loop, storage, (BitSet) ranges.clone(), selection, client);
-        return ShardHandover.runUntilComplete(loop, client, List.of(handover)).thenRun(() -> {
+        var handover = new ShardHandover(loop, loop, storage, pendingRanges, selection, client);
+        return ShardHandover.runUntilComplete(loop, client, List.of(handover)).whenComplete((_, _) -> {
             List<String> retained = handover.getReport().listRetainedData();
             if (!retained.isEmpty()) {
                 LOGGER.warn(

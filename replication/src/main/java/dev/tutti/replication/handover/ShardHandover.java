@@ -38,6 +38,7 @@ final class ShardHandover {
 
     private long progressNanos;
 
+    /** @param ranges is modified: each pass clears the ranges that it has completed */
     ShardHandover(
             EventLoop controlLoop,
             EventLoop shardLoop,

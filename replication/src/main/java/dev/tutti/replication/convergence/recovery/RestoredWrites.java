@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
@@ -31,8 +32,9 @@ public final class RestoredWrites {
          * Sends the atoms of ranges above their watermarks, and fails after a long time without progress.
          *
          * @param watermarks by range. One that becomes NO_WHOLE_REPLICA meanwhile ends the retries of its range
+         * @param pendingRanges the ranges to send. After a failure, it has those that are incomplete
          */
-        CompletableFuture<Void> handOverRanges(int keyspaceId, long[] watermarks, BitSet ranges);
+        CompletableFuture<Void> handOverRanges(int keyspaceId, long[] watermarks, BitSet pendingRanges);
     }
 
     /** @param byKeyspaceId the disk's own watermark by range, or NO_WHOLE_REPLICA if nothing is to be handed over */
@@ -48,6 +50,7 @@ public final class RestoredWrites {
     private final TreeMap<Integer, long[]> watermarksByKeyspaceId = new TreeMap<>();
     private final TreeMap<Integer, BitSet> requestedRangesByKeyspaceId = new TreeMap<>();
     private boolean isRunning;
+    private int lastKeyspaceId;
 
     public RestoredWrites(ConvergenceContext context, ReplicaTable table, StateStore store, Sender sender) {
         this.context = context;
@@ -84,7 +87,7 @@ public final class RestoredWrites {
         return false;
     }
 
-    /** Hands over the requested ranges of one keyspace, unless a handover is running. */
+    /** Hands over the requested ranges of the next keyspace in round-robin order, unless a handover is running. */
     void startNextHandover() {
         if (isRunning || watermarksByKeyspaceId.isEmpty()) {
             return;
@@ -93,9 +96,10 @@ public final class RestoredWrites {
             RangeReplica replica = table.getReplica(keyspaceId, range);
             return table.getKeyspace(keyspaceId) == null || (replica != null && !replica.isDiscarding());
         });
-        Map.Entry<Integer, BitSet> request = requestedRangesByKeyspaceId.pollFirstEntry();
-        if (request != null) {
-            startHandover(request.getKey(), request.getValue());
+        if (!requestedRangesByKeyspaceId.isEmpty()) {
+            Integer nextKeyspaceId = requestedRangesByKeyspaceId.higherKey(lastKeyspaceId);
+            lastKeyspaceId = nextKeyspaceId == null ? requestedRangesByKeyspaceId.firstKey() : nextKeyspaceId;
+            startHandover(lastKeyspaceId, Objects.requireNonNull(requestedRangesByKeyspaceId.remove(lastKeyspaceId)));
         }
     }
 
@@ -105,28 +109,49 @@ public final class RestoredWrites {
             return;
         }
         isRunning = true;
+        long startNanos = context.getNowNanos();
+        var pendingRanges = (BitSet) ranges.clone();
+        // A peer that is removed or replaced during this attempt has blocked a part of it.
+        var blockedRanges = new BitSet();
+        ranges.stream()
+                .filter(range -> hasAbsentPeer(keyspaceId, range, startNanos))
+                .forEach(blockedRanges::set);
         context.loop()
-                .requireSuccess(sender.handOverRanges(keyspaceId, watermarks, ranges)
+                .requireSuccess(sender.handOverRanges(keyspaceId, watermarks, pendingRanges)
                         .handle((_, failure) -> {
                             isRunning = false;
                             if (failure != null) {
                                 LOGGER.warn(
                                         "Shard {} could not hand over the writes of its rolled-back disk. It discards"
-                                                + " those of each range that has a reachable peer: {}",
+                                                + " those of each range whose peers were all reachable, and retries"
+                                                + " the others: {}",
                                         context.rpc().getLocalEndpoint(),
                                         Futures.unwrap(failure).getMessage());
                             }
                             // A peer may be unable to acknowledge a write until it has pulled this replica.
                             releaseRanges((otherKeyspaceId, range) -> otherKeyspaceId == keyspaceId
                                     && ranges.get(range)
-                                    && (failure == null || !isCutOff(keyspaceId, range)));
+                                    && (failure == null
+                                            || !pendingRanges.get(range)
+                                            || !(blockedRanges.get(range)
+                                                    || hasAbsentPeer(keyspaceId, range, startNanos))));
                             return failure == null;
                         }));
     }
 
-    private boolean isCutOff(int keyspaceId, int range) {
+    /**
+     * Returns whether no peer is reachable, or one that is not being removed has been unreachable at any time since startNanos.
+     * A rebooted peer acknowledges nothing until all of those have recorded its start.
+     */
+    private boolean hasAbsentPeer(int keyspaceId, int range, long startNanos) {
         RangeReplica replica = table.getReplica(keyspaceId, range);
-        return replica != null && replica.getLinks().stream().noneMatch(link -> link.peer.isReachable());
+        return replica != null
+                && (replica.getLinks().stream().noneMatch(link -> link.peer.isReachable())
+                        || replica.getLinks().stream()
+                                .map(link -> link.peer)
+                                .filter(peer -> !peer.isDeclaredDead())
+                                .anyMatch(peer ->
+                                        !peer.isReachable() || peer.getReachabilityChangeNanos() - startNanos > 0));
     }
 
     /** Permits the discard of the ranges that isSelected accepts, by keyspace id and range. */

@@ -2,11 +2,15 @@ package dev.tutti.simulator.scenario.diskproof;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.cluster.change.RingChange;
+import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.Tokens;
+import dev.tutti.replication.DiskOverride;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.simulator.Layouts;
+import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.model.Atom;
 import dev.tutti.simulator.model.Operation.Outcome;
@@ -26,6 +30,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RestoredWritesTest {
     private static final int LONG_GRACE_SECONDS = 3_600;
     private static final Duration LOST_PERIOD = Duration.ofSeconds(30);
+
+    /** That of the handover: 300 probe intervals. */
+    private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(1);
 
     private Scenario scenario;
     private SimulatedNode restored;
@@ -49,9 +56,7 @@ class RestoredWritesTest {
         formCluster(3, LONG_GRACE_SECONDS);
         restoreWithMarkerAfter(() -> {});
         writeAlone(scenario.createValue(0, 1));
-        scenario.simulation
-                .getNetwork()
-                .setDropFilter(message -> message.getRpcMethod().equals("handover.write"));
+        dropHandoverWrites();
         listPeers().forEach(SimulatedNode::start);
         scenario.simulation.runFor(Duration.ofSeconds(10));
 
@@ -60,6 +65,70 @@ class RestoredWritesTest {
         restored.start();
 
         requireRebuildWith(1);
+    }
+
+    /** The second value returns the absent peer just before the second timeout. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 48})
+    void keepsWritesBesideRebootedPeerUntilAbsentPeerReturns(int secondsAfterTimeout) {
+        SimulatedNode absent = timeOutHandoverBesideRebootedPeer();
+        scenario.simulation.runFor(Duration.ofSeconds(secondsAfterTimeout));
+
+        absent.start();
+        scenario.converge();
+
+        assertThat(scenario.countRebuiltRanges(restored)).isPositive();
+        scenario.requireAllReplicas(key, 1);
+    }
+
+    @Test
+    void delaysOnlyRangeWithPendingWriteBeyondTimeout() {
+        timeOutHandoverBesideRebootedPeer();
+
+        assertThat(restored.getDataNode().getShard(0).convergence().getStatus().moves())
+                .singleElement()
+                .satisfies(move -> assertThat(move.completedRangeCount()).isEqualTo(move.totalRangeCount() - 1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"started", "replaced", "removed"})
+    void rebuildsDespiteFailingHandoverOnceAbsentPeerIs(String action) {
+        SimulatedNode absent = timeOutHandoverBesideRebootedPeer();
+        dropHandoverWrites();
+
+        if (action.equals("started")) {
+            absent.start();
+        } else if (action.equals("replaced")) {
+            trustVotes();
+            absent.getMachine().getDisk().erase();
+            absent.setReplacedAddress(absent.getAddress());
+            absent.start();
+        } else {
+            trustVotes();
+            int absentId = absent.getNodeId();
+            absent.markRetired();
+            scenario.cluster.apply(
+                    new SchemaChange.AlterKeyspace(SimulatedCluster.KEYSPACE, SimulatedCluster.createReplication(2)));
+            scenario.cluster.apply(new RingChange.RemoveNode(absentId, true));
+        }
+        scenario.simulation.runFor(PROGRESS_TIMEOUT.multipliedBy(2).plusSeconds(20));
+
+        assertThat(scenario.cluster.findUnsettledState(0)).isEmpty();
+    }
+
+    @Test
+    @ExpectedFailure("the acknowledged write")
+    void keepsWritesWhenHandoverTimesOutWithAllPeersReachable() {
+        formCluster(3, LONG_GRACE_SECONDS);
+        restoreWithMarkerAfter(() -> {});
+        writeAlone(scenario.createValue(0, 1));
+        dropHandoverWrites();
+        listPeers().forEach(SimulatedNode::start);
+        scenario.simulation.runFor(PROGRESS_TIMEOUT.multipliedBy(2).plusSeconds(20));
+
+        scenario.converge();
+
+        assertThat(scenario.getCopy(restored, key)).as("the acknowledged write").containsExactly(1);
     }
 
     /** The image has the first row above its watermark. */
@@ -105,7 +174,8 @@ class RestoredWritesTest {
     }
 
     private void formCluster(int replicationFactor, int graceSeconds) {
-        scenario = new Scenario(1, Layouts.createFixedLayout(3, replicationFactor, graceSeconds));
+        scenario = new Scenario(
+                1, Layouts.createFixedLayout(3, replicationFactor, graceSeconds).withAcceptedDataLoss());
         key = scenario.createKey(0);
         int range = Tokens.getRange(
                 key.token(), scenario.cluster.getLatestMetadata().getRangeCount());
@@ -141,6 +211,31 @@ class RestoredWritesTest {
                 restored.getDataNode().getCluster().getTimeService().getClusterClock()::isSet);
         peer.getMachine().losePower();
         scenario.simulation.runFor(Duration.ofSeconds(10));
+    }
+
+    /** Returns the peer that is still down. */
+    private SimulatedNode timeOutHandoverBesideRebootedPeer() {
+        formCluster(3, LONG_GRACE_SECONDS);
+        restoreWithMarkerAfter(() -> {});
+        writeAlone(scenario.createValue(0, 1));
+        SimulatedNode rebooted = listPeers().getFirst();
+        rebooted.changeShardCount(rebooted.getShardCount() - 1);
+        rebooted.start();
+        scenario.simulation.runFor(PROGRESS_TIMEOUT.plusSeconds(10));
+        return listPeers().getLast();
+    }
+
+    /** Restores the metadata quorum, which a ring change needs. */
+    private void trustVotes() {
+        for (SimulatedNode node : List.of(restored, listPeers().getFirst())) {
+            scenario.simulation.await(node.call(dataNode -> dataNode.trustDisk(DiskOverride.Mode.ACCEPT_DATA_LOSS)));
+        }
+    }
+
+    private void dropHandoverWrites() {
+        scenario.simulation
+                .getNetwork()
+                .setDropFilter(message -> message.getRpcMethod().equals("handover.write"));
     }
 
     private void writeAlone(Atom... atoms) {
