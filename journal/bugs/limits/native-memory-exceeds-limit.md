@@ -17,7 +17,7 @@ a heap of 1,400 MiB and a limit of 2,000 MiB. That is a larger share for the hea
 On 50 idle nodes afterwards, glibc had 64 arenas with about 410 MiB, of which half was free. `jcmd System.trim_native_heap` returned 73 to 113 MiB.
 What allocates the further 100 MiB under overload was not measured. Socket buffers and the collector's tables are the suspects.
 
-**Not fixed.** Two settings were tried once each, on a single node with six shards and a heap of 1,000 MiB, after 55 s at 15,000 operations/s:
+**Narrowed.** Two settings were tried once each, on a single node with six shards and a heap of 1,000 MiB, after 55 s at 15,000 operations/s:
 
 | Setting | Anonymous memory, MiB |
 |---|---|
@@ -25,6 +25,9 @@ What allocates the further 100 MiB under overload was not measured. Socket buffe
 | `MALLOC_ARENA_MAX=2` | 358 |
 | 64 arenas and `-XX:TrimNativeHeapInterval=5000` | 337 |
 
-Neither is a bound, and neither was tried under overload. Their cost in latency was not measured: a trim locks each arena in turn, and with two arenas the loops share one with the compiler. So `bin/tutti` sets neither.
+Neither is a bound, and neither was tried under overload. Their cost in latency was not measured: a trim locks each arena in turn, and with two arenas the loops share one with the compiler.
+
+`bin/tutti` now trims every 15 s, on the workers' processors. With an interval of 5 s, a node of three shards at 50,000 operations/s returned 6 to 59 MiB each time, in 10 to 54 ms of the trimming thread.
+The longer interval makes any delay from that rarer. It was not run on many machines or under overload, so it is not known whether it would have saved those nodes.
 
 **Test.** None yet.

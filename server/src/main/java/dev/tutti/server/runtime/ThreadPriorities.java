@@ -44,7 +44,8 @@ public final class ThreadPriorities {
     private static final String C2_PREFIX = "C2 Compiler";
 
     /** Not the VM thread and its runtime workers, which run while the loops are stopped. */
-    private static final List<String> JVM_SERVICE_PREFIXES = List.of(C1_PREFIX, "ZDirector", "ZStat", "ForkJoinPool");
+    private static final List<String> JVM_SERVICE_PREFIXES =
+            List.of(C1_PREFIX, "ZDirector", "ZStat", "ForkJoinPool", "Native Heap Tri");
 
     // The layout of struct sched_attr.
     private static final int ATTRIBUTES_BYTES = 48;
