@@ -123,6 +123,7 @@
 ## measurements
 
 - [Data ten times memory, with a disk for each node](measurements/a-disk-per-node.md)
+- [Data ten times memory, after the changes to the read path](measurements/after-the-read-redesign.md)
 - [The baseline](measurements/baseline.md)
 - [Cassandra as the reference](measurements/cassandra-reference.md)
 - [Runs of catch-up, repair and fills](measurements/catch-up-runs.md)
