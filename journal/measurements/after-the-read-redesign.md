@@ -34,6 +34,31 @@ The ranges overlap, and the new build's worse run had the host's highest content
 An operation needs one disk read, so ten times Cassandra's 14,000 operations/s does not fit on it. The shards poll while they wait, so the CPU figure is three processors a node divided by the disk's rate, and **45 µs cannot show here**.
 Reads now wait in the shards, where writes used to wait behind them in the device. Cassandra was not run again, and neither were nodes with a disk each.
 
+### Where a node's time goes
+
+One CPU profile of each build, on another machine, at saturation. That of b57029c0 had other work beside it, and its compiler was still busy. So only the shares compare, and only roughly.
+
+| Share of a node's CPU, % | b57029c0 | 1c4f16e2 |
+|---|---|---|
+| The loop itself, and polling | 9 | 40 |
+| Storage's reads | 16 | 10 |
+| Submitting disk reads | 14 | 9 |
+| Sockets | 9 | 13 |
+| Statements, coordination and writes | 26 | 16 |
+| The log; background and other threads | 3; 11 | 4; 6 |
+| The collector; the compiler | 5; 7 | 1; 1 |
+
+Without the loop and its polling, about 60% of 106 µs is left, or 64 µs. That is a calculation, and three times the limit of about 22 µs.
+
+## The two scripts for a returning rack
+
+They ran on 1c4f16e2, on processors of their own, with one or two other scripts on the same machine. Each also passed once with its control.
+
+| Case | Result |
+|---|---|
+| A return under ingest at 55% of the capacity | No request failed in two runs. The copies agreed after **50 and 123 s**, where 20 s are expected |
+| A healed partition, with one processor a node | Nothing got `Overloaded` in one run. In the first 4 s the p99 was **305 ms**, and 2% of the requests got `Unavailable` or `IsBootstrapping` |
+
 ## What each change did
 
 Most were measured by their authors on a busy machine, in single runs or in alternating windows of one run. Only the first line had alternating runs on an idle one, together with three smaller changes.
