@@ -21,6 +21,28 @@ The new build is the code of 8a94fbed. Later commits changed the hedges, the rea
 
 The copies agreed after 26 to 28 s. A survivor's young collections took 2% of the time instead of 5%, and its log made twice as many syncs.
 
+## Zipf keys at 110,000 operations/s
+
+**No run passes.** These are three runs of 4c88c3e6 on another such machine, with **shortened phases**: 20 s healthy, 30 s of outage, and 10 s after convergence. Steal was at most 0.3%, and no other build ran this load beside it.
+
+| Run | Healthy | Kill | Later outage | Catch-up | Converged | Failed windows, of 9 | Refused or not sent in the cold start |
+|---|---|---|---|---|---|---|---|
+| 1 | 1.6/2.9 | 2.3/3.4 | 2.1/3.3 | 4.9/9.3 | 1.9/3.5 | 2 | 2,700 |
+| 2 | 2.1/5.6 | 2.6/3.7 | 2.3/3.5 | 3.1/4.8 | 1.7/3.1 | 1 | 214,000 |
+| 3 | 2.0/4.5 | 3.0/4.5 | 3.3/6.3 | 5.8/6.8 | 1.8/3.4 | 4 | 304,000 |
+
+## Saturation in memory
+
+The three builds took turns on that machine, each with its own generator. The command is that of [an earlier comparison](cost-of-version-6.md), with the seed 5521 and 20 s of measurement.
+
+| Build | Thousand operations/s | Server CPU per operation, µs |
+|---|---|---|
+| The baseline, 7ca792f | 336; 340; 349 | 20.3; 20.2; 19.5 |
+| e44a114f | 392; 400; 373 | 28.6; 28.5; 31.4 |
+| 4c88c3e6 | 423; 397; 345 | 27.5; 30.0; 34.4 |
+
+The median is 1% above that of e44a114f, but the worst run is 7% below its neighbor. So these runs cannot exclude a loss of 2%.
+
 ## Saturation with uniform keys
 
 After each run above, the cluster started again and served 512 requests in flight, for 35 s of warm-up and two windows of 10 s.
