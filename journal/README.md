@@ -130,6 +130,7 @@
 - [What the fixes since b18cc03 cost](measurements/cost-of-fixes.md)
 - [What the fixes of protocol version 6 cost](measurements/cost-of-version-6.md)
 - [CPU per operation after the robustness work](measurements/cpu-per-operation.md)
+- [Figures of earlier builds](measurements/figures-of-earlier-builds.md)
 - [Final measurements](measurements/final-measurements.md)
 - [A sweep of 50,595 seeds](measurements/final-sweep.md)
 - [What broke at 30, 150 and 1,000 nodes](measurements/fleet-scale.md)

@@ -1,6 +1,6 @@
 # Runs of catch-up, repair and fills
 
-The full account of the runs that [the manual](../../docs/internals/performance.md#catch-up-and-repair) summarizes. Most are of commit 1441405 or shortly before.
+The full account of the runs that [another entry](figures-of-earlier-builds.md#catch-up-and-repair) summarizes. Most are of commit 1441405 or shortly before.
 
 Unless stated, three nodes have two virtual CPUs (AMD EPYC) each and share one disk, rows have about 70 bytes, and each line
 is one run. A *busy* host ran other work that often put the healthy p99 above 5 ms, so its latencies are no test of that
@@ -12,7 +12,7 @@ taskset -c 6-15 tutti cluster bench --cpus 0-1:2-3:4-5 --heap-size 3g -- ARGUMEN
 
 ## Outages
 
-![p99 and backlog over time, on the busy host](../../docs/internals/catch-up.svg)
+![p99 and backlog over time, on the busy host](catch-up.svg)
 
 `bench/plot_catch_up.py` draws this from `--json` reports. Tutti's backlog is the rows still to be received, and Cassandra's
 the size of its hint files.

@@ -31,7 +31,7 @@ p99 above 5 ms: 5.1, 6.0 and 8.1 ms.
 
 ## Repeated on commit 43e0032d
 
-The same command passed with the seeds 811, 812 and 813. [The manual](../../docs/internals/performance.md#the-headline) has the figures. The worst write p99 of the outage fell from between 4.2 and 4.6 ms to between 2.8 and 3.1 ms.
+The same command passed with the seeds 811, 812 and 813. [Another entry](figures-of-earlier-builds.md#the-headline) has the figures. The worst write p99 of the outage fell from between 4.2 and 4.6 ms to between 2.8 and 3.1 ms.
 The two builds did not alternate, and many changes lie between them, among them the binding of busy shard threads and huge pages.
 
 The transactions ran once each in the same sitting. Their warm-ups had errors whose causes were not examined:
