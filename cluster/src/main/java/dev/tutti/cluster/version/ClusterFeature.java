@@ -12,6 +12,12 @@ public enum ClusterFeature {
     RELAYED_PULLS(6),
     /** A joining node is a learner in a new keyspace also while a node departs, or if the factor is the highest so far. */
     LEARNERS_BESIDE_DEPARTURES(6),
+    /** A shard fetches the observed log position of its disk outside a round, if need be through another node. */
+    OBSERVATION_QUERIES(6),
+    /** Joiners never become a majority of the acceptors, and live ones are selected if only they survive a rack's loss. */
+    LIVE_ACCEPTOR_SELECTION(6),
+    /** An exclusion also applies to a node that gossip reports alive, but whose start keeps failing. */
+    EXCLUSION_OF_STARTING_NODES(6),
     /** The proposer of a conditional update asks its coordinator whether that still waits. */
     ORIGIN_CONFIRMATIONS(6),
     /** A Paxos proposal on a partition has an id, which a round that finishes it records. */

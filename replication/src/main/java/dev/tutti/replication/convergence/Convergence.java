@@ -18,12 +18,12 @@ import dev.tutti.replication.convergence.purge.PurgeRules;
 import dev.tutti.replication.convergence.recovery.CoverageTracker;
 import dev.tutti.replication.convergence.recovery.Discarder;
 import dev.tutti.replication.convergence.recovery.NodeDisk;
+import dev.tutti.replication.convergence.recovery.ObserverChecks;
 import dev.tutti.replication.convergence.recovery.RackObservers;
 import dev.tutti.replication.convergence.recovery.ReadinessTracker;
 import dev.tutti.replication.convergence.recovery.ReplicaEligibility;
 import dev.tutti.replication.convergence.recovery.RestoredWrites;
 import dev.tutti.replication.convergence.recovery.RollbackDetector;
-import dev.tutti.replication.convergence.recovery.UncheckedNodePublisher;
 import dev.tutti.replication.convergence.round.ClosedTimestampPublisher;
 import dev.tutti.replication.convergence.round.ResponderContext;
 import dev.tutti.replication.convergence.round.RoundResponder;
@@ -68,7 +68,7 @@ public final class Convergence {
     private final ReplicaEligibility eligibility;
     private final NodeDisk disk;
     private final RackObservers rackObservers;
-    private final UncheckedNodePublisher uncheckedNodes;
+    private final ObserverChecks observerChecks;
     private final PurgeRules purgeRules;
     private final ClosedTimestampPublisher closedTimestampPublisher;
 
@@ -118,7 +118,7 @@ public final class Convergence {
         purgeRules = new PurgeRules(context, table);
         closedTimestampPublisher = new ClosedTimestampPublisher(context, table, store, purgeRules);
         rackObservers = new RackObservers(context, table, store, closedTimestampPublisher, rollbacks);
-        uncheckedNodes = new UncheckedNodePublisher(context, table, rackObservers, disk.getMarkerChecks());
+        observerChecks = new ObserverChecks(context, table, rackObservers, rollbacks, disk.getMarkerChecks());
         waiters = new ProgressWaiters(context, table);
         rounds = new RoundRunner(
                 context,
@@ -177,10 +177,15 @@ public final class Convergence {
                     pullResponder.start();
                     partitionRepairer.start();
                     discarder.start();
-                    return CompletableFuture.allOf(rounds.runAllRounds(), rackObservers.start());
+                    rackObservers.start();
+                    return observerChecks.start();
                 })
+                .thenCompose(_ -> disk.awaitOfferedObservations())
+                .thenComposeAsync(
+                        _ -> CompletableFuture.allOf(rounds.runAllRounds(), rackObservers.reportPosition()),
+                        context.loop())
                 .thenCompose(_ -> {
-                    uncheckedNodes.publishNodes();
+                    observerChecks.publishNodes();
                     return disk.awaitFirstContacts();
                 })
                 .thenComposeAsync(_ -> closeAndPersist(), context.loop())
@@ -452,7 +457,7 @@ public final class Convergence {
         context.loop().schedule(context.settings().getTickNanos(), this::runTick);
         rounds.startDueRounds(choosePace());
         rackObservers.onTick();
-        uncheckedNodes.publishNodes();
+        observerChecks.onTick();
         rollbacks.startEpochConfirmationIfNeeded();
         coverage.startConfirmationIfNeeded();
         if (pulls.isPullingBacklog()) {
@@ -478,7 +483,7 @@ public final class Convergence {
     }
 
     private void requestProgress() {
-        uncheckedNodes.publishNodes();
+        observerChecks.publishNodes();
         scheduleRequestedRounds();
         updater.requestDispatch();
     }

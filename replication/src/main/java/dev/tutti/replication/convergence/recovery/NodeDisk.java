@@ -45,6 +45,7 @@ public final class NodeDisk {
     private final List<RollbackDetector> shards = new CopyOnWriteArrayList<>();
     private final Barrier registrations;
     private final Barrier recordedStarts;
+    private final Barrier offeredObservations;
     private final Barrier firstContacts;
     private final CompletableFuture<MarkerVerdict> verdict;
     private final CompletableFuture<Void> markerReset;
@@ -68,6 +69,7 @@ public final class NodeDisk {
         int shardCount = markerChecks.getShardCount();
         registrations = new Barrier(shardCount);
         recordedStarts = new Barrier(shardCount);
+        offeredObservations = new Barrier(shardCount);
         firstContacts = new Barrier(shardCount);
         verdict = registrations.completion.thenApply(_ -> judgeMarker());
         markerReset = recordedStarts.completion.thenRun(marker::clearRollback);
@@ -75,7 +77,7 @@ public final class NodeDisk {
 
     /** Fails the shards that wait for one that could not start. */
     public void abortStart(Throwable failure) {
-        List.of(registrations, recordedStarts, firstContacts)
+        List.of(registrations, recordedStarts, offeredObservations, firstContacts)
                 .forEach(barrier -> barrier.completion.completeExceptionally(failure));
     }
 
@@ -113,6 +115,12 @@ public final class NodeDisk {
     CompletableFuture<Void> awaitRecordedStarts() {
         recordedStarts.arrive();
         return markerReset;
+    }
+
+    /** Call this once the shard's {@link ObserverChecks#start} has completed. */
+    public CompletableFuture<Void> awaitOfferedObservations() {
+        offeredObservations.arrive();
+        return offeredObservations.completion;
     }
 
     /** Call this once each of the shard's observers has answered or timed out. */

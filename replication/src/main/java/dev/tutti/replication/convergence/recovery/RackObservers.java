@@ -8,7 +8,7 @@ import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.core.runtime.RpcException;
 import dev.tutti.core.runtime.RpcMethod;
-import dev.tutti.replication.convergence.recovery.DiskMarkerChecks.UncheckedNode;
+import dev.tutti.replication.convergence.recovery.ObserverChecks.Observer;
 import dev.tutti.replication.convergence.round.ClosedTimestampPublisher;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
 import dev.tutti.replication.convergence.state.ObservedLogPosition;
@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -80,8 +81,8 @@ public final class RackObservers {
         onMetadataChanged();
     }
 
-    /** Call this once the start is durable. The future completes when each observer has answered or timed out. */
-    public CompletableFuture<?> start() {
+    /** Call this once the start is durable. */
+    public void start() {
         context.rpc()
                 .register(
                         RECORD_POSITION,
@@ -89,29 +90,49 @@ public final class RackObservers {
                                 ? CompletableFuture.completedFuture(recordEntry(request))
                                 : CompletableFuture.failedFuture(
                                         new RpcException("the address has diskId=" + table.getDiskId())));
-        return reportPosition();
     }
 
     /** Selects the next nodes of the rack in the cyclic order of node ids, so that each observes equally many. */
     public void onMetadataChanged() {
         ClusterMetadata metadata = context.getMetadata();
         hasUnsavedEntry |= entries.removeIf(entry -> metadata.getNodeByDiskId(entry.diskId()) == null);
+        observers = listRackSuccessors().stream().limit(OBSERVER_COUNT).toList();
+    }
+
+    /** Returns the other nodes of the rack in the cyclic order of node ids, beginning after this one. */
+    private List<NodeInfo> listRackSuccessors() {
+        ClusterMetadata metadata = context.getMetadata();
         NodeInfo local = metadata.getNode(context.cluster().getLocalNodeId());
-        observers = local == null
+        return local == null
                 ? List.of()
                 : metadata.getNodes().stream()
                         .filter(node -> node.id() != local.id() && node.rack().equals(local.rack()))
                         .sorted(Comparator.comparingLong(node -> Integer.toUnsignedLong(node.id() - local.id())))
-                        .limit(OBSERVER_COUNT)
                         .toList();
     }
 
+    /** Returns the shards that report their positions to this one. */
+    Stream<Endpoint> streamObservedEndpoints() {
+        int localShard = context.rpc().getLocalEndpoint().shard();
+        return listRackSuccessors().reversed().stream().limit(OBSERVER_COUNT).flatMap(node -> {
+            int localShardCount =
+                    context.getMetadata().requireNode(table.getNodeId()).shardCount();
+            return IntStream.range(0, node.shardCount())
+                    .filter(shard -> shard % localShardCount == localShard)
+                    .mapToObj(shard -> new Endpoint(node.address(), shard));
+        });
+    }
+
     /** Returns the observers that have not checked the disk since the start. */
-    public Stream<UncheckedNode> streamUncheckedNodes() {
+    Stream<Observer> streamUncheckedObservers() {
         return observers.stream()
                 .filter(observer ->
                         !checkedDiskIds.contains(observer.diskId()) && observer.state() != NodeState.REMOVING)
-                .map(observer -> new UncheckedNode(observer.id(), observer.address()));
+                .map(observer -> new Observer(observer.id(), observer.diskId(), getEndpoint(observer), false));
+    }
+
+    private Endpoint getEndpoint(NodeInfo observer) {
+        return new Endpoint(observer.address(), context.rpc().getLocalEndpoint().shard() % observer.shardCount());
     }
 
     public void onTick() {
@@ -126,7 +147,8 @@ public final class RackObservers {
         return isChanged ? store.saveRecord(ENTRIES, new Entries(entries)) : CompletableFuture.completedFuture(null);
     }
 
-    private CompletableFuture<?> reportPosition() {
+    /** The future completes when each observer has answered or timed out. */
+    public CompletableFuture<?> reportPosition() {
         return Futures.collect(observers.stream()
                 .filter(observer -> !awaitedDiskIds.contains(observer.diskId()))
                 .map(this::reportPosition)
@@ -141,9 +163,9 @@ public final class RackObservers {
                 rollbacks.getDurablePosition(),
                 closedTimestampPublisher.getDurableClosedTimestamp());
         var request = new Request(entry, checkedDiskIds.contains(observer.diskId()), observer.diskId());
-        var endpoint = new Endpoint(observer.address(), shard % observer.shardCount());
+
         awaitedDiskIds.add(observer.diskId());
-        return context.callPeer(endpoint, RECORD_POSITION, request)
+        return context.callPeer(getEndpoint(observer), RECORD_POSITION, request)
                 .thenCompose(response -> request.hasCheckedDisk() || response.recorded() == null
                         ? CompletableFuture.completedFuture(null)
                         : rollbacks.checkRackObservation(
@@ -160,12 +182,17 @@ public final class RackObservers {
                 });
     }
 
-    private Response recordEntry(Request request) {
-        Entry reported = request.entry();
-        Entry recorded = entries.stream()
-                .filter(entry -> entry.diskId() == reported.diskId() && entry.shard() == reported.shard())
+    @Nullable
+    Entry findEntry(long diskId, int shard) {
+        return entries.stream()
+                .filter(entry -> entry.diskId() == diskId && entry.shard() == shard)
                 .findFirst()
                 .orElse(null);
+    }
+
+    private Response recordEntry(Request request) {
+        Entry reported = request.entry();
+        Entry recorded = findEntry(reported.diskId(), reported.shard());
         if (recorded == null || isReplacedBy(recorded, request)) {
             entries.remove(recorded);
             entries.add(reported);

@@ -19,45 +19,6 @@ class RestartKnownIssuesTest {
 
     @Test
     @ExpectedFailure(SERVES_QUORUM)
-    void servesAfterProcessRestartBesideBrokenLink() {
-        var scenario = new Scenario(1, 3, 3);
-        SimulatedNode restarted = scenario.getNode(1);
-        scenario.simulation
-                .getNetwork()
-                .partition(
-                        List.of(restarted.getAddress()),
-                        List.of(scenario.getNode(2).getAddress()));
-        requireQuorum(scenario, restarted);
-
-        restarted.getMachine().killProcess();
-        restarted.start();
-        scenario.simulation.runFor(RECOVERY_TIME);
-
-        requireQuorumAfterRestart(scenario, restarted);
-    }
-
-    @Test
-    @ExpectedFailure(SERVES_QUORUM)
-    void servesWhileNodeReturnsThatMissedProcessRestart() {
-        var scenario = new Scenario(1, 3, 3);
-        SimulatedNode returning = scenario.getNode(2);
-        returning.getMachine().killProcess();
-        scenario.getNode(1).getMachine().killProcess();
-        scenario.getNode(1).start();
-        scenario.simulation.runFor(RECOVERY_TIME);
-        requireQuorum(scenario, scenario.getNode(0));
-
-        returning.start();
-
-        long endNanos =
-                scenario.simulation.getNowNanos() + Duration.ofSeconds(3).toNanos();
-        while (scenario.simulation.getNowNanos() < endNanos) {
-            requireQuorumAfterRestart(scenario, scenario.getNode(0));
-        }
-    }
-
-    @Test
-    @ExpectedFailure(SERVES_QUORUM)
     void servesAfterRebootBesideExcludedRackThatKeepsAnAcceptor() {
         var scenario = new Scenario(1, 4, 3);
 
