@@ -12,7 +12,8 @@ The options were compared by reasoning. Only the chosen ones were built.
 | Always check one source | Misses damage that arises in a sole source after the check |
 | Always stage the snapshot before the discard | A replica cannot be pulled before its discard. A peer that reboots would lack its proof, and the range its quorum, for the whole rebuild |
 | Stage the snapshot of a sole source, and check one of several | The first choice. It lost the rows if both sources failed between the check and the snapshot |
-| **Stage the snapshot, unless there are several sources and a peer waits for its proof. Then check one source** | Chosen. Beside a sole source the range has no quorum anyway. The loss now also takes a reboot during the rebuild |
+| Stage the snapshot, unless there are several sources and a peer waits for its proof. Then check one source | The second choice. The loss then also took a reboot during the rebuild |
+| **Always stage it, and let peers pull the atoms above the discard's bound meanwhile** | Chosen. That a replica cannot be pulled before its discard was a wrong guess. Only a full disk still checks a source and discards first |
 | Keep the discarded files until the rebuild has ended | It would cover the rest, but storage would have to undo a discard, and compactions would free no space meanwhile. Not built |
 | Override all replicas in one epoch, or in two phases | Overrides are used when no epoch can be decided. Neither covers a block that is found later |
 | Always keep the rows beside an overridden source | Needs no second command, but an old image would revive every row that was deleted since |

@@ -22,14 +22,16 @@ are below the peers' watermark, like those of old rows whose tombstones may have
 | Keep the atoms, or give them new HLC times locally | The node may lack the epoch that lowered a grace period, and its peers' floors. It would need a second copy of the rules for late writes |
 | **Send them to a member, as a removed node does** | Chosen. The replicas apply those rules, and the messages exist |
 | Write them at a majority | The node itself cannot acknowledge, so that fails with two replicas or beside a stopped one. They are written at ONE, as they were first |
-| Do so after every rollback | A rebooted image has acknowledged nothing, but may have hours of unrepaired writes. Only a replica that had a proof, or a marked start since its last confirmation, hands over |
-| Include counters | A writer that resumes with its memory keeps its id. Its cell would replace the lost version, which has increments that a quorum acknowledged |
+| Do so only after a start that the marker has proven | The first choice. It lost the writes of a machine that resumed with its memory and then rebooted, whose disk looks like any image |
+| **Do so after every rollback** | Chosen later. An image with hours of unrepaired writes sends them all again, but no peer's proof waits for that |
+| Leave counters out | The first choice. A writer that resumes with its memory keeps its id, and its cell would replace the lost version, which has increments that a quorum acknowledged |
+| **Include counters, and give rounds without a QUORUM read a second writer id** | Chosen later. A round with that read sees the lost version. It costs one more cell per writer and counter in an outage |
 
 These writes are still lost:
 
-- Increments, for the last reason. `keepsIncrementsThatOnlyRestoredDiskHas` is expected to fail.
-- Those of a machine that resumed with its memory, and then rebooted before the rollback was detected. Its disk looks like a rebooted image.
-- Those that are older than the grace period by then, in a damaged range, or on a node whose shard count changes before the handover.
+- Increments without a quorum, if the snapshot of the memory was taken between two of them on one cell. Both histories then continue that cell, and the greater version wins. No id can differ between them,
+  since the machine's memory and disk are equal at the fork. A new cell for each such increment would end that, but grows without bound in an outage.
+- Those that are older than the grace period by then, or in a damaged range.
 
 ## All replicas together
 

@@ -32,9 +32,20 @@ Once a table has outlived its grace period, each damaged replica needs its own `
 **Cost.** Every rebuild after damage or a rollback needs space for both copies of a batch of ranges, and a flush for each batch. It reads its source once instead of twice.
 A peer that reboots at any time of the rebuild waits for a check of the remaining ranges. Neither effect was measured.
 
-**Limits.** A discarded row is still lost if all sources fail before the snapshot, and a peer has rebooted, the disk had no space for staging, or the node crashed between the discard and the commit.
+**Test.** `IncompleteSourceTest.keepsRowsIfBothSourcesAreDamagedDuringRebuild`.
 
-**Tests.** `IncompleteSourceTest.keepsRowsIfBothSourcesAreDamagedDuringRebuild`. `keepsRowsIfBothSourcesAreDamagedAfterOneHasRebooted` is expected to fail.
+## The same after a peer's reboot, or a crash
+
+**Found by** a model's review of that fix.
+
+**Cause.** A replica could not be pulled before its discard, so it discarded early for a rebooted peer. And the discard and the snapshot were two changes of the manifest, with a crash possible between them.
+
+**Fix.** A pull never needed the discard, only that it gets no atom up to the discard's bound. The source now raises the scan's lower bound to that, and can be pulled as soon as its closed timestamp is safe.
+`Ingest.commitReplacing` makes the two changes one.
+
+**Cost.** A replica that has yet to discard admits no writes, so its peers' rounds differ and each opens a pull that is empty. A rebooted peer no longer waits for a check of the source. Neither was measured.
+
+**Tests.** `keepsRowsIfBothSourcesAreDamagedAfterOneHasRebooted`, `confirmsRebootedPeerBeforeTheDiscard` and `hasRowsAtEveryMomentOfTheRebuild`.
 
 ## A compaction dropped the rows that were kept
 
@@ -45,3 +56,10 @@ A peer that reboots at any time of the rebuild waits for a check of the remainin
 **Fix.** An unmerged replica counts as an accepted loss for its storage engine, which salvages at once. **Cost:** none.
 
 **Test.** `IncompleteSourceTest.keepsIntactRowsOfDamagedPartitionBeforeTheLossIsRecorded`.
+
+## What remains
+
+A disk without space for a second copy of one range still discards first, after a source has read all its rows. A row is lost if every other replica is then damaged in it before the snapshot.
+Waiting for space instead was tried, by never marking a link as without staging space. The replica then never rebuilds, and `discardsFirstIfDiskHasNoSpaceForBothCopies` fails: it admits no
+deletes and stops the watermark, so nothing frees space on any replica. A rebuild in place would need no space, but storage can hide only whole ranges, and not the rows that the source lacks.
+`keepsRowsOfFullDiskIfBothSourcesAreDamagedAfterTheirCheck` is expected to fail.

@@ -8,6 +8,9 @@
 
 **Fix.** When a rollback is detected, a replica that may have served logs its own watermark. Before its discard, it [hands over](../../design/undetectable-faults.md#writes-that-a-restored-node-has-acknowledged) the atoms above that.
 
-**Cost.** Such a rebuild starts after those atoms have been written again, or after five minutes if no peer acknowledges them [although all are reachable](restored-handover-times-out.md).
+**Cost.** Such a rebuild starts after those atoms have been written again, [however long that takes](restored-handover-times-out.md).
+
+**Later fixes.** Increments were left out, and all writes were lost after a reboot or a new shard count before the handover. Every rollback now hands over, counters included, and a new shard
+gets the watermarks of its ranges. So an image that never served also sends its unrepaired writes again before it rebuilds.
 
 **Tests.** `RestoredWritesTest`.

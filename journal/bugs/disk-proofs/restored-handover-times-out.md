@@ -18,10 +18,21 @@ A handover that keeps failing ends up to ten minutes after that.
 Reads at ONE fail on the rebooted peer while the third node is down. The handover does not cause that: e44a114f, which has none, failed all 120 such reads in 95 s, and lost all 200 writes.
 
 **Tests.** In `RestoredWritesTest`: `keepsWritesBesideRebootedPeerUntilAbsentPeerReturns`, `delaysOnlyRangeWithPendingWriteBeyondTimeout` and
-`rebuildsDespiteFailingHandoverOnceAbsentPeerIs`. No test covers the order of keyspaces.
+`keepsWritesAndRebuildsOnceAbsentPeerIs`. No test covers the order of keyspaces.
 
-## What remains
+## The timeout itself
 
-If all peers are reachable and none acknowledges for five minutes, the writes are discarded. By the code, full disks have that effect. Without the timeout, a peer that must pull this replica before
-it acknowledges would wait for the discard, and the discard for that peer. A copy of the unrepaired atoms in a file would end that dependency, but has not been built.
-`keepsWritesWhenHandoverTimesOutWithAllPeersReachable` is expected to fail.
+**Found by** a model's review of that fix. If all peers were reachable and none acknowledged for five minutes, as with full disks, the writes were still discarded.
+
+**Cause.** The timeout ended a cycle: a peer that must pull this replica before it acknowledges waited for the discard, and the discard for that peer.
+
+**Fix.** A replica [can now be pulled before its discard](rebuild-discards-for-incomplete-source.md), so the cycle is gone, and with it the timeout and the rule about absent peers.
+A copy of the atoms in a file would have let the rebuild go on, but needs a new stored format, and space on a disk that may be full.
+
+**Cost.** A range with such writes rebuilds only once a peer stores a write. Until then its other replicas refuse the clients' writes too, but with two replicas QUORUM reads also fail. Replacing the node gives up the writes.
+
+**Tests.** `keepsWritesWhenHandoverTimesOutWithAllPeersReachable` now ends its fault before it expects the rebuild, and requires the write on all replicas. The test that required a rebuild despite a failing handover asserted the loss,
+and now requires the write.
+
+That test found another bug. A failed connection from a shard to a peer's control loop, which only the handover opens, started probes that no control loop answers. They never ended, and one later
+request counted the peer as down. `PeerHealth` now ignores control loops.

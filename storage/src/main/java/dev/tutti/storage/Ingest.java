@@ -3,6 +3,9 @@ package dev.tutti.storage;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.storage.file.IncomingFile;
 import java.io.IOException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 
 /** A sorted run that is written past the log and the memtable. End it with {@link #commit} or {@link #abort}. */
@@ -35,6 +38,12 @@ public interface Ingest {
      * its files are dropped. Call on the loop.
      */
     CompletableFuture<Void> commit();
+
+    /**
+     * Like {@link #commit}, but the same change of the manifest runs one {@link StorageMaintenance#discard} for each entry of
+     * rangesByMaxHlcTime. A crash therefore leaves either the old atoms or the ingest. Write nothing to those ranges meanwhile.
+     */
+    CompletableFuture<Void> commitReplacing(List<Integer> tableIds, SortedMap<Long, BitSet> rangesByMaxHlcTime);
 
     /** Drops the files, unless commit was called. Call on the loop, but not during an append. */
     void abort();

@@ -1,5 +1,6 @@
 package dev.tutti.replication.convergence;
 
+import dev.tutti.replication.convergence.recovery.RestoredWrites;
 import dev.tutti.replication.convergence.recovery.RollbackDetector;
 import dev.tutti.replication.convergence.round.ClosedTimestampPublisher;
 import dev.tutti.replication.convergence.state.ReshardedState;
@@ -19,6 +20,7 @@ public final class ConvergenceResharder implements StateResharder {
         state.importObservedPositions();
         ClosedTimestampPublisher.importClosedTimestamps(state);
         RollbackDetector.importHistory(state, shard, oldShards.logPosition());
+        RestoredWrites.importWatermarks(state, ranges);
         return state.getValues();
     }
 }

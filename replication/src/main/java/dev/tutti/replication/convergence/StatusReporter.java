@@ -178,6 +178,9 @@ record StatusReporter(
         if (eligibility.mayBeInObsoleteReplicaSet(replica)) {
             reason += "; the metadata acceptors have not confirmed the epoch";
         }
+        if (eligibility.rollbacks().hasPendingHandover(replica)) {
+            reason += "; another replica must first store this disk's latest writes";
+        }
         if (ReadinessRules.lacksOldRowsOfPeer(replica)) {
             reason +=
                     "; this copy is empty, so `tutti trust-disk --accept-data-loss` applies only to the other rebuilding replica";

@@ -98,15 +98,17 @@ public final class HandoverReceiver {
             refusedTimestamps.put(table.id(), refusedTimestamp);
             return CompletableFuture.completedFuture(Outcome.BACKDATED);
         }
-        long maxHlcTime =
-                table.hasCounters() ? findCounterDeadline(policy, period, partition, minTimestamp) : Long.MAX_VALUE;
+        boolean isFromMember = metadata.getNodes().stream().anyMatch(node -> node.diskId() == request.diskId());
+        // A rolled-back member stops the range's watermark, and so every fold of the cells that it has opened since.
+        long maxHlcTime = !isFromMember && table.hasCounters()
+                ? findCounterDeadline(policy, period, partition, minTimestamp)
+                : Long.MAX_VALUE;
         if (getHlcTimeBound() > maxHlcTime || hasUnorderedCounterDelete(metadata, table, period, partition)) {
             return CompletableFuture.completedFuture(Outcome.BACKDATED);
         }
         var mode = BatchWriteMode.createHandover(completeHlcTime);
         // A member that rebuilds cannot acknowledge, and had promised only one copy of a write that no other replica
         // has.
-        boolean isFromMember = metadata.getNodes().stream().anyMatch(node -> node.diskId() == request.diskId());
         BulkWriter.Sender sender = (mutation, time, dependency, consistency, callback) -> router.writeForBatch(
                 mutation, time, dependency, isFromMember ? ConsistencyLevel.ONE : consistency, mode, callback);
         return writer.write(partition, sender)

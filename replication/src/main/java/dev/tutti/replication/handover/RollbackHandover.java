@@ -16,10 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * The handover of a member whose disk was rolled back. It leaves counters out: after a rollback of its memory, a writer can
- * have a later version of a cell that lacks acknowledged increments. Confined to the shard's event loop.
- */
+/** The handover of a member whose disk was rolled back. Confined to the shard's event loop. */
 public record RollbackHandover(
         EventLoop loop, Rpc rpc, StorageEngine storage, ClusterService cluster, NodeSettings settings)
         implements RestoredWrites.Sender {
@@ -28,10 +25,8 @@ public record RollbackHandover(
     @Override
     public CompletableFuture<Void> handOverRanges(int keyspaceId, long[] watermarks, BitSet pendingRanges) {
         ClusterMetadata metadata = cluster.getMetadata();
-        List<Integer> tableIds = metadata.getTables(keyspaceId).stream()
-                .filter(table -> !table.hasCounters())
-                .map(TableMetadata::id)
-                .toList();
+        List<Integer> tableIds =
+                metadata.getTables(keyspaceId).stream().map(TableMetadata::id).toList();
         if (tableIds.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }

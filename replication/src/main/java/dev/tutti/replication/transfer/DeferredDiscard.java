@@ -1,12 +1,9 @@
 package dev.tutti.replication.transfer;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-
 /**
- * A discard of local atoms that waits until a transfer has staged all the rows that replace them.
+ * A discard of local atoms that is committed together with the rows of a transfer, which replace them.
  *
  * @param maxHlcTimes per index of the scope's ranges: the discard drops the atoms up to this time
- * @param action runs the discard. The staged rows are committed once it has succeeded.
+ * @param check runs just before the commit, and throws {@link TransferException} to prevent it
  */
-public record DeferredDiscard(long[] maxHlcTimes, Supplier<CompletableFuture<Void>> action) {}
+public record DeferredDiscard(long[] maxHlcTimes, Runnable check) {}

@@ -16,10 +16,12 @@ import dev.tutti.storage.WriteCallback;
 import dev.tutti.storage.file.IncomingFile;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -169,11 +171,20 @@ final class RowImporter implements WriteCallback {
         return commitFile().thenCompose(_ -> awaitImports());
     }
 
-    /** Like {@link #finish}, but runs discard once the rows are on the disk, and before they become visible. */
+    /** Like {@link #finish}, but the rows become visible in the commit that runs discard. */
     CompletableFuture<Void> finishAfter(DeferredDiscard discard) {
-        CompletableFuture<Void> commit = ingest == null
-                ? discard.action().get()
-                : ingest.prepare().thenCompose(_ -> commitFile(discard.action()));
+        var rangesByMaxHlcTime = new TreeMap<Long, BitSet>();
+        for (int index = 0; index < scope.ranges().length; index++) {
+            rangesByMaxHlcTime
+                    .computeIfAbsent(discard.maxHlcTimes()[index], _ -> new BitSet())
+                    .set(scope.ranges()[index]);
+        }
+        Function<Ingest, CompletableFuture<Void>> replace = file -> {
+            discard.check().run();
+            return file.commitReplacing(scope.tableIds(), rangesByMaxHlcTime);
+        };
+        CompletableFuture<Void> commit =
+                ingest == null ? replace.apply(getIngest()) : ingest.prepare().thenCompose(_ -> commitFile(replace));
         return commit.thenCompose(_ -> awaitImports());
     }
 
@@ -215,11 +226,10 @@ final class RowImporter implements WriteCallback {
     }
 
     CompletableFuture<Void> commitFile() {
-        return commitFile(() -> CompletableFuture.completedFuture(null));
+        return commitFile(Ingest::commit);
     }
 
-    /** @param precondition runs after the guard's last check, so that the source's failure cannot prevent the commit */
-    private CompletableFuture<Void> commitFile(Supplier<CompletableFuture<Void>> precondition) {
+    private CompletableFuture<Void> commitFile(Function<Ingest, CompletableFuture<Void>> committer) {
         Ingest file = ingest;
         if (file == null) {
             return CompletableFuture.completedFuture(null);
@@ -229,14 +239,12 @@ final class RowImporter implements WriteCallback {
             guard.recordAtoms(index, stagedMinHlcTimes[index]);
         }
         // A file bypasses the log, and must not become durable before what the guard has logged.
-        return context.storage()
-                .awaitDurable()
-                .thenCompose(_ -> precondition.get())
-                .thenCompose(_ -> {
-                    ingest = null;
-                    ingestBytes = 0;
-                    return file.commit();
-                });
+        return context.storage().awaitDurable().thenCompose(_ -> {
+            CompletableFuture<Void> commit = committer.apply(file);
+            ingest = null;
+            ingestBytes = 0;
+            return commit;
+        });
     }
 
     private Ingest appendPartitions(Ingest file, ByteReader input) throws IOException {

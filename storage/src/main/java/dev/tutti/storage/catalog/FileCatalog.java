@@ -152,6 +152,17 @@ public final class FileCatalog {
         return manifest;
     }
 
+    /** Returns the open files as they would be visible after change, which must add none. */
+    public List<LiveFile> previewFiles(UnaryOperator<Manifest> change) {
+        Manifest changed = change.apply(manifest);
+        return changed.equals(manifest)
+                ? view.files().listAll()
+                : changed.files().stream()
+                        .filter(this::isOpen)
+                        .map(entry -> changed.describeFile(entry, getUse(entry.id()).file))
+                        .toList();
+    }
+
     public long getGeneration() {
         return manifest.generation();
     }

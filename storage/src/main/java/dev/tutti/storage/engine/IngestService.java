@@ -11,6 +11,7 @@ import dev.tutti.storage.Ingest;
 import dev.tutti.storage.ShippedFile;
 import dev.tutti.storage.StorageSettings;
 import dev.tutti.storage.catalog.FileCatalog;
+import dev.tutti.storage.catalog.Manifest;
 import dev.tutti.storage.compaction.BaseSpans;
 import dev.tutti.storage.compaction.Compactor;
 import dev.tutti.storage.compaction.FileCutter;
@@ -24,12 +25,16 @@ import dev.tutti.storage.task.StorageTasks;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,12 +49,14 @@ final class IngestService {
     private final StorageSettings settings;
     private final int rangeCount;
     private final Supplier<CompletableFuture<Void>> commitBarrier;
+    private final Supplier<CompletableFuture<Void>> flusher;
     private final Runnable commitListener;
     private final List<StagedRun> openIngests = new ArrayList<>();
 
     /**
      * @param contentListener runs with the ranges whose content a commit changes, in the task that changes it
      * @param commitBarrier completes once a commit may proceed
+     * @param flusher completes once all earlier writes are in files
      */
     IngestService(
             StorageTasks tasks,
@@ -58,6 +65,7 @@ final class IngestService {
             Consumer<BitSet> contentListener,
             StorageSettings settings,
             Supplier<CompletableFuture<Void>> commitBarrier,
+            Supplier<CompletableFuture<Void>> flusher,
             Runnable commitListener) {
         this.tasks = tasks;
         this.catalog = catalog;
@@ -66,6 +74,7 @@ final class IngestService {
         this.settings = settings;
         rangeCount = settings.rangeCount();
         this.commitBarrier = commitBarrier;
+        this.flusher = flusher;
         this.commitListener = commitListener;
     }
 
@@ -171,6 +180,12 @@ final class IngestService {
 
         @Override
         public CompletableFuture<Void> commit() {
+            return commitReplacing(List.of(), Collections.emptySortedMap());
+        }
+
+        @Override
+        public CompletableFuture<Void> commitReplacing(
+                List<Integer> tableIds, SortedMap<Long, BitSet> rangesByMaxHlcTime) {
             if (isEnded
                     || isIncomplete
                     || incomingFiles.stream()
@@ -180,38 +195,53 @@ final class IngestService {
             }
             isEnded = true;
             return finishFiles()
+                    // A discard applies only to files.
+                    .thenCompose(files -> rangesByMaxHlcTime.isEmpty()
+                            ? CompletableFuture.completedFuture(files)
+                            : flusher.get().thenApply(_ -> files))
                     .whenComplete((_, failure) -> {
                         if (failure != null) {
                             deleteFiles();
                         }
                     })
-                    .thenCompose(this::install)
+                    .thenCompose(files -> install(files, List.copyOf(tableIds), rangesByMaxHlcTime))
                     .whenComplete((_, _) -> openIngests.remove(this));
         }
 
-        private CompletableFuture<Void> install(List<SortedFile> writtenFiles) {
+        private CompletableFuture<Void> install(
+                List<SortedFile> writtenFiles, List<Integer> tableIds, SortedMap<Long, BitSet> rangesByMaxHlcTime) {
             List<LiveFile> shippedFiles =
                     incomingFiles.stream().map(this::describeFile).toList();
             List<SortedFile> files = Stream.concat(
                             writtenFiles.stream(), shippedFiles.stream().map(LiveFile::file))
                     .toList();
-            if (files.isEmpty()) {
+            if (files.isEmpty() && rangesByMaxHlcTime.isEmpty()) {
                 return CompletableFuture.completedFuture(null);
             }
             long runId = Compactor.drawRunId(tasks);
-            List<LiveFile> otherFiles = Stream.concat(
-                            catalog.getView().files().listAll().stream(), shippedFiles.stream())
+            UnaryOperator<Manifest> addDiscards = manifest -> {
+                Manifest changed = manifest;
+                for (Map.Entry<Long, BitSet> entry : rangesByMaxHlcTime.entrySet()) {
+                    changed = changed.addDiscard(tableIds, entry.getValue().toByteArray(), entry.getKey());
+                }
+                return changed;
+            };
+            List<LiveFile> otherFiles = Stream.concat(catalog.previewFiles(addDiscards).stream(), shippedFiles.stream())
                     .toList();
             ToLongFunction<SortedFile> chooseRun =
                     file -> BaseSpans.fitsBase(file, otherFiles, fileBytes) ? LiveFile.BASE_RUN : runId;
             return catalog.edit(
                     files,
-                    manifest -> manifest.addLiveFiles(shippedFiles)
-                            .addFiles(writtenFiles, manifest.discardSequence(), chooseRun),
+                    manifest -> {
+                        Manifest changed = addDiscards.apply(manifest);
+                        return changed.addLiveFiles(shippedFiles)
+                                .addFiles(writtenFiles, changed.discardSequence(), chooseRun);
+                    },
                     () -> {
                         var changedRanges = new BitSet();
                         files.forEach(file -> changedRanges.or(file.getRanges()));
                         changedRanges.and(ranges);
+                        rangesByMaxHlcTime.values().forEach(changedRanges::or);
                         contentListener.accept(changedRanges);
                         openIngests.remove(this);
                         commitListener.run();

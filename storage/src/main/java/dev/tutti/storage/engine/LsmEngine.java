@@ -131,7 +131,14 @@ public final class LsmEngine implements StorageEngine {
                 tasks, nodeLog, catalog, reads.getCache(), maxHlcTimes, scans, settings, recovered, this::getPlanner);
         log = writes.getLog();
         ingests = new IngestService(
-                tasks, catalog, store, this::onAtomsAdded, settings, this::awaitIngestTurn, this::onFilesAdded);
+                tasks,
+                catalog,
+                store,
+                this::onAtomsAdded,
+                settings,
+                this::awaitIngestTurn,
+                writes::flush,
+                this::onFilesAdded);
         compactor = new Compactor(
                 tasks, catalog, damage, store, settings, space, this::getRangesWithHiddenAtoms, log::awaitDurable);
         planner = new CompactionPlanner(

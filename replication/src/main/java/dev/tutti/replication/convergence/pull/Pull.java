@@ -1,7 +1,6 @@
 package dev.tutti.replication.convergence.pull;
 
 import dev.tutti.core.data.PartitionKey;
-import dev.tutti.core.runtime.Futures;
 import dev.tutti.replication.convergence.Convergence;
 import dev.tutti.replication.convergence.pull.PullProtocol.PullRequest;
 import dev.tutti.replication.convergence.pull.PullProtocol.PullResponse;
@@ -23,10 +22,8 @@ import dev.tutti.replication.transfer.TransferScope;
 import dev.tutti.replication.transfer.TransferSource;
 import dev.tutti.replication.transfer.TransferSource.OpenedSession;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -212,7 +209,7 @@ public final class Pull {
                 scope,
                 session,
                 guard,
-                isReplacingOldRows ? new DeferredDiscard(getDiscardBounds(), this::discardOldRows) : null);
+                isReplacingOldRows ? new DeferredDiscard(getDiscardBounds(), this::checkLinks) : null);
         if (advancesLinks) {
             long reachableNanos = startNanos - source.getReachabilityChangeNanos();
             receiver.setSourceReturnHlcTime(request.closedTimestamp() - TimeUnit.NANOSECONDS.toMicros(reachableNanos));
@@ -223,21 +220,6 @@ public final class Pull {
     /** They are fixed while the pull runs. */
     private long[] getDiscardBounds() {
         return collect(links, link -> link.replica.getDiscardBound());
-    }
-
-    private CompletableFuture<Void> discardOldRows() {
-        checkLinks();
-        var rangesByBound = new TreeMap<Long, BitSet>();
-        for (ReplicaLink link : links) {
-            rangesByBound
-                    .computeIfAbsent(link.replica.getDiscardBound(), _ -> new BitSet())
-                    .set(link.replica.range);
-        }
-        return Futures.collect(rangesByBound.entrySet().stream()
-                        .map(entry -> context.storageMaintenance()
-                                .discard(request.scope().tableIds(), entry.getValue(), entry.getKey()))
-                        .toList())
-                .thenRun(() -> {});
     }
 
     private void checkLinks() {

@@ -160,9 +160,11 @@ public final class PullResponder {
 
         /** An import from a third replica can add atoms below the pair watermark, so the scan starts below them. */
         private long chooseMinHlcTime(int index) {
-            long completeHlcTime = request.scope().minHlcTimes()[index];
+            long minHlcTime = Math.max(
+                    request.scope().minHlcTimes()[index],
+                    links.get(index).replica.getObsoleteHlcTime());
             long unchangedHlcTime = links.get(index).getUnchangedHlcTime(request.importTokens()[index]);
-            return Math.max(completeHlcTime, Math.min(request.syncedHlcTimes()[index], unchangedHlcTime));
+            return Math.max(minHlcTime, Math.min(request.syncedHlcTimes()[index], unchangedHlcTime));
         }
 
         private long chooseImportToken(int index) {

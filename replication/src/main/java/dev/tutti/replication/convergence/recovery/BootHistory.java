@@ -102,11 +102,6 @@ record BootHistory(
         return boots.stream().anyMatch(boot -> boot.bootNumber() >= firstBootNumber && boot.isCopied());
     }
 
-    /** Returns whether the marker has proven the end of the start with firstBootNumber, or of a later one. */
-    boolean hasMarkedStartSince(long firstBootNumber) {
-        return boots.stream().anyMatch(boot -> boot.bootNumber() >= firstBootNumber && boot.isMarked());
-    }
-
     /** Returns whether this or an earlier start has detected a rollback. */
     boolean hasRecordedRollback() {
         return boots.getLast().bootNumber() >= ROLLBACK_BOOT_NUMBER_GAP;

@@ -155,6 +155,9 @@ public final class Discarder {
 
     /** Advances a replica that holds nothing to discard, and remembers any other for {@link #startNextDiscard}. */
     public void offerReplica(RangeReplica replica) {
+        if (replica.hasOldRows() && isClosedTimestampSafe(replica)) {
+            replica.markPullableAboveDiscardBound();
+        }
         if (canDiscard(replica)) {
             if (!replica.mayHoldAtoms()) {
                 finishDiscard(replica);
@@ -228,31 +231,9 @@ public final class Discarder {
         return SourceVerifier.isCompleteSource(link) && needsStagedSnapshot(link.replica) && canDiscard(link.replica);
     }
 
-    /**
-     * Sources may fail after one has been verified. If there are several, the replica discards early instead while a peer waits
-     * for the confirmation of its restart, which has to pull this replica.
-     */
+    /** Sources may fail after one has been verified, so only a lack of space lets a replica discard before its snapshot. */
     private boolean needsStagedSnapshot(RangeReplica replica) {
-        return replica.hasOldRows()
-                && (replica.getLinks().stream()
-                                        .filter(Discarder::mayBeCompleteSource)
-                                        .count()
-                                <= 1
-                        || replica.getLinks().stream().noneMatch(Discarder::awaitsConfirmation))
-                && replica.getLinks().stream().noneMatch(linksWithoutStagingSpace::contains);
-    }
-
-    private static boolean awaitsConfirmation(ReplicaLink link) {
-        return link.peer.isReachable()
-                && link.isReportedAs(SourceFlags.WHOLE)
-                && !link.isReportedAs(SourceFlags.READABLE);
-    }
-
-    /** A link has no flags until its first round. */
-    private static boolean mayBeCompleteSource(ReplicaLink link) {
-        return link.peer.isReachable()
-                && !link.isReportedAs(SourceFlags.NO_SOURCE)
-                && !link.isReportedAs(SourceFlags.UNMERGED);
+        return replica.hasOldRows() && replica.getLinks().stream().noneMatch(linksWithoutStagingSpace::contains);
     }
 
     /** Call this when a pull that {@link #canStageSnapshot} permitted has ended. failure is null if it has succeeded. */
@@ -299,19 +280,21 @@ public final class Discarder {
         }
     }
 
-    /**
-     * The closed timestamp must first cover a source's, or an atom that no round looks for could still be admitted.
-     */
     private boolean canDiscard(RangeReplica replica) {
         return replica.isDiscarding()
-                && replica.getDiscardBound() != RangeReplica.NO_DISCARD_BOUND
                 && !replica.isBusy()
                 && replica.imports.isEmpty()
+                && isClosedTimestampSafe(replica)
+                && restoredWrites.requestDiscard(replica.keyspace.keyspaceId, replica.range);
+    }
+
+    /** The closed timestamp must cover a source's, or an atom that no round looks for could still be admitted. */
+    private boolean isClosedTimestampSafe(RangeReplica replica) {
+        return replica.getDiscardBound() != RangeReplica.NO_DISCARD_BOUND
                 && closedTimestampPublisher.acceptPeerClosedTimestamp(replica.getDiscardBound())
                 && ReadinessRules.listSnapshotSources(replica).stream()
                         .anyMatch(link -> closedTimestampPublisher.acceptPeerClosedTimestamp(
-                                link.peer.getReportedClosedTimestamp()))
-                && restoredWrites.requestDiscard(replica.keyspace.keyspaceId, replica.range);
+                                link.peer.getReportedClosedTimestamp()));
     }
 
     private void discardOldAtoms(KeyspaceReplicas keyspace, List<RangeReplica> offered) {

@@ -6,6 +6,7 @@ import dev.tutti.core.runtime.Futures;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
 import dev.tutti.replication.convergence.state.RangeReplica;
 import dev.tutti.replication.convergence.state.ReplicaTable;
+import dev.tutti.replication.convergence.state.ReshardedState;
 import dev.tutti.replication.convergence.state.StateStore;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -60,14 +61,34 @@ public final class RestoredWrites {
         store.loadRecord(WATERMARKS).ifPresent(stored -> watermarksByKeyspaceId.putAll(stored.byKeyspaceId()));
     }
 
+    /** Gives a new shard the watermarks of its ranges. */
+    public static void importWatermarks(ReshardedState state, BitSet ranges) {
+        var imported = new TreeMap<Integer, long[]>();
+        for (Watermarks stored : state.listRecords(WATERMARKS)) {
+            stored.byKeyspaceId()
+                    .forEach((keyspaceId, watermarks) -> ranges.stream()
+                            .filter(range -> watermarks[range] != NO_WHOLE_REPLICA)
+                            .forEach(range -> imported.computeIfAbsent(
+                                                    keyspaceId, _ -> createEmptyWatermarks(watermarks.length))[range] =
+                                    watermarks[range]));
+        }
+        if (!imported.isEmpty()) {
+            state.putRecord(WATERMARKS, new Watermarks(imported));
+        }
+    }
+
+    private static long[] createEmptyWatermarks(int rangeCount) {
+        var watermarks = new long[rangeCount];
+        Arrays.fill(watermarks, NO_WHOLE_REPLICA);
+        return watermarks;
+    }
+
     /** Logs the watermarks of whole replicas. Call it in the task that starts their rebuild, before that is logged. */
     void retainWrites(Collection<RangeReplica> replicas) {
         for (RangeReplica replica : replicas) {
-            long[] watermarks = watermarksByKeyspaceId.computeIfAbsent(replica.keyspace.keyspaceId, _ -> {
-                var empty = new long[context.transfer().rangeCount()];
-                Arrays.fill(empty, NO_WHOLE_REPLICA);
-                return empty;
-            });
+            long[] watermarks = watermarksByKeyspaceId.computeIfAbsent(
+                    replica.keyspace.keyspaceId,
+                    _ -> createEmptyWatermarks(context.transfer().rangeCount()));
             watermarks[replica.range] = replica.getDurableWatermark();
         }
         if (!replicas.isEmpty()) {
@@ -75,10 +96,15 @@ public final class RestoredWrites {
         }
     }
 
+    /** Returns whether the range has atoms that are yet to be handed over. */
+    boolean isPending(int keyspaceId, int range) {
+        long[] watermarks = watermarksByKeyspaceId.get(keyspaceId);
+        return watermarks != null && watermarks[range] != NO_WHOLE_REPLICA;
+    }
+
     /** Returns whether the range may be discarded. If not, {@link #startNextHandover} will hand it over. */
     boolean requestDiscard(int keyspaceId, int range) {
-        long[] watermarks = watermarksByKeyspaceId.get(keyspaceId);
-        if (watermarks == null || watermarks[range] == NO_WHOLE_REPLICA) {
+        if (!isPending(keyspaceId, range)) {
             return true;
         }
         requestedRangesByKeyspaceId
@@ -109,49 +135,24 @@ public final class RestoredWrites {
             return;
         }
         isRunning = true;
-        long startNanos = context.getNowNanos();
         var pendingRanges = (BitSet) ranges.clone();
-        // A peer that is removed or replaced during this attempt has blocked a part of it.
-        var blockedRanges = new BitSet();
-        ranges.stream()
-                .filter(range -> hasAbsentPeer(keyspaceId, range, startNanos))
-                .forEach(blockedRanges::set);
         context.loop()
                 .requireSuccess(sender.handOverRanges(keyspaceId, watermarks, pendingRanges)
                         .handle((_, failure) -> {
                             isRunning = false;
                             if (failure != null) {
                                 LOGGER.warn(
-                                        "Shard {} could not hand over the writes of its rolled-back disk. It discards"
-                                                + " those of each range whose peers were all reachable, and retries"
-                                                + " the others: {}",
+                                        "Shard {} has yet to hand over the writes of its rolled-back disk, and rebuilds {} ranges"
+                                                + " only after that. To give up those writes, replace the node: {}",
                                         context.rpc().getLocalEndpoint(),
+                                        pendingRanges.cardinality(),
                                         Futures.unwrap(failure).getMessage());
                             }
-                            // A peer may be unable to acknowledge a write until it has pulled this replica.
                             releaseRanges((otherKeyspaceId, range) -> otherKeyspaceId == keyspaceId
                                     && ranges.get(range)
-                                    && (failure == null
-                                            || !pendingRanges.get(range)
-                                            || !(blockedRanges.get(range)
-                                                    || hasAbsentPeer(keyspaceId, range, startNanos))));
+                                    && (failure == null || !pendingRanges.get(range)));
                             return failure == null;
                         }));
-    }
-
-    /**
-     * Returns whether no peer is reachable, or one that is not being removed has been unreachable at any time since startNanos.
-     * A rebooted peer acknowledges nothing until all of those have recorded its start.
-     */
-    private boolean hasAbsentPeer(int keyspaceId, int range, long startNanos) {
-        RangeReplica replica = table.getReplica(keyspaceId, range);
-        return replica != null
-                && (replica.getLinks().stream().noneMatch(link -> link.peer.isReachable())
-                        || replica.getLinks().stream()
-                                .map(link -> link.peer)
-                                .filter(peer -> !peer.isDeclaredDead())
-                                .anyMatch(peer ->
-                                        !peer.isReachable() || peer.getReachabilityChangeNanos() - startNanos > 0));
     }
 
     /** Permits the discard of the ranges that isSelected accepts, by keyspace id and range. */

@@ -191,13 +191,19 @@ public final class RollbackDetector {
                 .thenRun(() -> {});
     }
 
-    /** Call it before a rollback starts the rebuild of replicas. It selects those that may have served since the rollback. */
+    /**
+     * Call it before a rollback starts the rebuild of replicas. Any whole one may have served since the rollback: a machine that
+     * has resumed with its memory and then rebooted has the disk of an image that never ran.
+     */
     public void retainRestoredWrites(Collection<RangeReplica> replicas) {
-        boolean hasMarkedStart = history.hasMarkedStartSince(recoveredHistory.confirmedBootNumber());
         restoredWrites.retainWrites(replicas.stream()
-                .filter(replica -> replica.getPhase() == Phase.WHOLE
-                        && (hasMarkedStart || replica.getState() != ReplicaState.UNCONFIRMED))
+                .filter(replica -> replica.getPhase() == Phase.WHOLE)
                 .toList());
+    }
+
+    /** Returns whether the replica's rebuild waits until another replica has stored its restored writes. */
+    public boolean hasPendingHandover(RangeReplica replica) {
+        return restoredWrites.isPending(replica.keyspace.keyspaceId, replica.range);
     }
 
     CompletableFuture<Void> startRebuild(String cause) {

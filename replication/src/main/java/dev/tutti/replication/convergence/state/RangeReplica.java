@@ -68,6 +68,9 @@ public final class RangeReplica {
     private int rebuildCount;
     private boolean hasLostAllRows;
 
+    /** See {@link #markPullableAboveDiscardBound}. */
+    private boolean isPullableAboveDiscardBound;
+
     /** In {@link ReplicaState#PROVISIONAL}: whether the proof of the disk counts at this moment. */
     private BooleanSupplier isProofValid = () -> false;
 
@@ -118,6 +121,7 @@ public final class RangeReplica {
         rebuildCount++;
         hasLostAllRows &= state == ReplicaState.REBUILD_DISCARDING;
         hasSafeClosedTimestamp = false;
+        isPullableAboveDiscardBound = false;
         mayHoldAtoms = true;
         suspicionNanos = nowNanos;
         columns.set(DISCARD_BOUND, row, NO_DISCARD_BOUND);
@@ -341,7 +345,20 @@ public final class RangeReplica {
 
     /** See {@link SourceFlags#PULLABLE}. */
     public boolean isPullable() {
-        return !isDiscarding() && !imports.hasStale();
+        return (!isDiscarding() || isPullableAboveDiscardBound) && !imports.hasStale();
+    }
+
+    /**
+     * Lets peers pull the atoms that the discard will keep, so that none of them waits for it. The shard's closed timestamp must
+     * already cover a source's.
+     */
+    public void markPullableAboveDiscardBound() {
+        isPullableAboveDiscardBound = true;
+    }
+
+    /** Returns the HLC time up to which no pull may get the atoms of this copy, because they could undo a purge. */
+    public long getObsoleteHlcTime() {
+        return isDiscarding() ? getDiscardBound() : NO_WATERMARK;
     }
 
     /** Returns whether the replica waits for anything that rounds alone cannot do. */

@@ -2,7 +2,7 @@ package dev.tutti.replication.convergence.state;
 
 /** The bits by which a replica tells its peers what its data is good for. Without PULLABLE, it may not be read at all. The values are sent. */
 public final class SourceFlags {
-    /** It holds no obsolete atom, so its rows may be pulled. */
+    /** It sends no obsolete atom, so its rows may be pulled. */
     public static final int PULLABLE = 1;
 
     /** It has lost nothing that it admitted, as far as every peer's observed log position shows. */

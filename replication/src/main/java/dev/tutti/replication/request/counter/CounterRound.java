@@ -361,7 +361,7 @@ final class CounterRound implements RequestCallback<WriteAcknowledgement>, Repli
                 updateRows,
                 storedRows,
                 new CounterRowBuilder.Parameters(
-                        beginDelivery(route, minHlcDeadline),
+                        CounterWriter.deriveWriterId(beginDelivery(route, minHlcDeadline), hasQuorumRead),
                         Math.max(openTimestamp, minTimestamp),
                         Math.max(clockMicros - writer.policy.getCellLifetimeMicros(), minTimestamp),
                         foldTimestamp,

@@ -154,6 +154,14 @@ public final class CounterWriter implements ForwardedHandler {
         return Bytes.combineHashes(id, route.fence.version()) | 1;
     }
 
+    /**
+     * Returns the id for one round. A machine that resumes from a snapshot of its memory keeps writerId, and only a QUORUM read
+     * shows it the versions that it has lost. A round without one must not replace those, so it uses other cells.
+     */
+    static long deriveWriterId(long writerId, boolean hasQuorumRead) {
+        return hasQuorumRead ? writerId : Bytes.combineHashes(writerId, -1) | 1;
+    }
+
     /** Returns the size of the largest result that the last round of the partition has read. */
     int getRecentResultBytes(PartitionKey key) {
         return resultBytesBySlot[key.hashCode() & (RESULT_SIZE_SLOT_COUNT - 1)];

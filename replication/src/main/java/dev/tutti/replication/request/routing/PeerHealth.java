@@ -61,7 +61,7 @@ public final class PeerHealth {
         return peer;
     }
 
-    /** Returns null unless a member has the endpoint. */
+    /** Returns null unless the endpoint is a shard of a member. A control loop answers no probe. */
     private @Nullable CoordinatorPeer findPeer(Endpoint endpoint) {
         CoordinatorPeer peer = peers.get(endpoint);
         if (peer != null) {
@@ -69,7 +69,9 @@ public final class PeerHealth {
         }
         ClusterMetadata metadata = shard.metadata().get();
         NodeInfo node = metadata.getNodeByAddress(endpoint.address());
-        return node != null && metadata.hasEndpoint(endpoint) ? getPeer(node, endpoint, false) : null;
+        return node != null && endpoint.shard() != Endpoint.CONTROL_SHARD && metadata.hasEndpoint(endpoint)
+                ? getPeer(node, endpoint, false)
+                : null;
     }
 
     private boolean isMember(CoordinatorPeer peer) {

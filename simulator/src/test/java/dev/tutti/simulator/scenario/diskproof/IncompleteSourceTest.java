@@ -80,7 +80,6 @@ class IncompleteSourceTest {
     }
 
     @Test
-    @ExpectedFailure("the rows of every replica")
     void keepsRowsIfBothSourcesAreDamagedAfterOneHasRebooted() {
         startRebuildWithoutPulls();
         second.getMachine().losePower();
@@ -88,6 +87,59 @@ class IncompleteSourceTest {
         scenario.simulation.runFor(SETTLE_TIME);
 
         damageBothSourcesAndRequireAllRows();
+    }
+
+    @Test
+    void confirmsRebootedPeerBeforeTheDiscard() {
+        startCluster(3, SHORT_GRACE_SECONDS);
+        scenario.simulation
+                .getNetwork()
+                .setDropFilter(message -> message.getRpcMethod().equals("pull.open")
+                        && message.sender().address().equals(first.getAddress()));
+        startRebuild(first);
+
+        second.getMachine().losePower();
+        second.start();
+        scenario.simulation.runFor(SETTLE_TIME);
+
+        assertThat(describeUnreadyRanges(second)).isEqualTo("[]");
+        assertThat(countLiveValues(first, 0)).isOne();
+    }
+
+    /** The rows that a read sees are those that a crash at that moment would leave. */
+    @Test
+    void hasRowsAtEveryMomentOfTheRebuild() {
+        startRebuildWithoutPulls();
+
+        setMergesBlocked(false);
+
+        while (scenario.countRebuiltRanges(first) == 0) {
+            assertThat(countLiveValues(first, 0))
+                    .as("rows that a crash would leave")
+                    .isOne();
+            scenario.simulation.runFor(Duration.ofNanos(200_000));
+        }
+    }
+
+    @Test
+    @ExpectedFailure("the rows of every replica")
+    void keepsRowsOfFullDiskIfBothSourcesAreDamagedAfterTheirCheck() {
+        startRebuildWithoutPulls();
+        SimulatedDisk disk = first.getMachine().getDisk();
+        disk.setCapacityBytes(disk.getUsedBytes());
+        setMergesBlocked(false);
+        long deadlineNanos = scenario.simulation.getNowNanos() + SETTLE_TIME.toNanos();
+        scenario.simulation.runUntil(() -> canAdmitWrites(first) || scenario.simulation.getNowNanos() >= deadlineNanos);
+        disk.clearFaults();
+
+        damageBothSourcesAndRequireAllRows();
+    }
+
+    private boolean canAdmitWrites(SimulatedNode node) {
+        return node.getDataNode()
+                .getShard(0)
+                .eligibility()
+                .canAdmit(scenario.cluster.getKeyspace().id(), 0);
     }
 
     private void startRebuildWithoutPulls() {
@@ -122,11 +174,7 @@ class IncompleteSourceTest {
         setMergesBlocked(false);
         scenario.simulation.runFor(SETTLE_TIME);
 
-        assertThat(first.getDataNode()
-                        .getShard(0)
-                        .eligibility()
-                        .canAdmit(scenario.cluster.getKeyspace().id(), 0))
-                .isTrue();
+        assertThat(canAdmitWrites(first)).isTrue();
         disk.clearFaults();
         requireAllRows();
     }

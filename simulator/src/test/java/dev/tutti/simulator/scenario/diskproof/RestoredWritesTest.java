@@ -17,7 +17,6 @@ import dev.tutti.simulator.model.Operation.Outcome;
 import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.simulator.statement.CqlClient;
 import dev.tutti.simulator.statement.FrontEnds;
-import dev.tutti.testkit.junit.ExpectedFailure;
 import dev.tutti.testkit.simulation.SimulatedDisk;
 import dev.tutti.testkit.simulation.SimulatedMachine;
 import java.time.Duration;
@@ -92,9 +91,8 @@ class RestoredWritesTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"started", "replaced", "removed"})
-    void rebuildsDespiteFailingHandoverOnceAbsentPeerIs(String action) {
+    void keepsWritesAndRebuildsOnceAbsentPeerIs(String action) {
         SimulatedNode absent = timeOutHandoverBesideRebootedPeer();
-        dropHandoverWrites();
 
         if (action.equals("started")) {
             absent.start();
@@ -114,21 +112,61 @@ class RestoredWritesTest {
         scenario.simulation.runFor(PROGRESS_TIMEOUT.multipliedBy(2).plusSeconds(20));
 
         assertThat(scenario.cluster.findUnsettledState(0)).isEmpty();
+        assertThat(scenario.readAtAll(key)).containsExactly(1);
     }
 
-    @Test
-    @ExpectedFailure("the acknowledged write")
-    void keepsWritesWhenHandoverTimesOutWithAllPeersReachable() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsWritesWhenHandoverTimesOutWithAllPeersReachable(boolean changesShardCount) {
         formCluster(3, LONG_GRACE_SECONDS);
         restoreWithMarkerAfter(() -> {});
         writeAlone(scenario.createValue(0, 1));
         dropHandoverWrites();
         listPeers().forEach(SimulatedNode::start);
         scenario.simulation.runFor(PROGRESS_TIMEOUT.multipliedBy(2).plusSeconds(20));
+        assertThat(restored.getDataNode().getShard(0).convergence().getStatus().unreadyRanges())
+                .singleElement()
+                .asString()
+                .contains("must first store this disk's latest writes");
+        assertThat(scenario.write(listPeers().getFirst(), ConsistencyLevel.QUORUM, key, scenario.createValue(1, 2)))
+                .isEqualTo(Outcome.ACKNOWLEDGED);
+        assertThat(scenario.readFrom(listPeers(), key)).contains(2);
 
+        if (changesShardCount) {
+            restored.getMachine().killProcess();
+            restored.changeShardCount(restored.getShardCount() + 1);
+            restored.start();
+        }
+        scenario.simulation.getNetwork().setDropFilter(_ -> false);
         scenario.converge();
 
-        assertThat(scenario.getCopy(restored, key)).as("the acknowledged write").containsExactly(1);
+        scenario.requireAllReplicas(key, 1, 2);
+    }
+
+    /** As after a resumed snapshot of its memory, the disk has no start that the marker has proven. */
+    @Test
+    void keepsWritesOfMachineThatRebootsBeforeTheRollbackIsDetected() {
+        formCluster(3, LONG_GRACE_SECONDS);
+        SimulatedMachine machine = restored.getMachine();
+        SimulatedDisk.Image earlierImage = machine.getDisk().createImage();
+        scenario.isolateNode(restored);
+        writeAlone(scenario.createValue(0, 1));
+        SimulatedDisk.Image image = machine.getDisk().createImage();
+        // The peers know another history of the disk, in which their watermark passes the write.
+        restartFromImage(earlierImage);
+        scenario.simulation.getNetwork().heal();
+        scenario.converge();
+        scenario.simulation.runFor(LOST_PERIOD);
+
+        restartFromImage(image);
+
+        requireRebuildWith(1);
+    }
+
+    private void restartFromImage(SimulatedDisk.Image image) {
+        restored.getMachine().losePower();
+        restored.getMachine().getDisk().restore(image);
+        restored.start();
     }
 
     /** The image has the first row above its watermark. */
@@ -148,9 +186,10 @@ class RestoredWritesTest {
         requireRebuildWith(2);
     }
 
-    @Test
-    @ExpectedFailure("the acknowledged increment")
-    void keepsIncrementsThatOnlyRestoredDiskHas() {
+    /** The second value exceeds the write window of counters. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 40})
+    void keepsIncrementsThatOnlyRestoredDiskHas(int secondsAlone) {
         formCluster(3, LONG_GRACE_SECONDS);
         var frontEnds = new FrontEnds(scenario.cluster);
         scenario.executeStatement(
@@ -164,6 +203,7 @@ class RestoredWritesTest {
                         .await(client.execute(ConsistencyLevel.ONE, increment, scenario.getTimestamp()))
                         .message())
                 .isEmpty();
+        scenario.simulation.runFor(Duration.ofSeconds(secondsAlone));
 
         listPeers().forEach(SimulatedNode::start);
         scenario.converge();

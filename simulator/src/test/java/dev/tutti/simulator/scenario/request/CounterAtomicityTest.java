@@ -74,9 +74,24 @@ class CounterAtomicityTest extends CounterScenario {
     }
 
     @Test
-    @ExpectedFailure("the statement")
     void keepsStatementWholeWhoseWriterHasMissedDeleteAndHasNoQuorum() {
         increment(third, ALL, 1);
+
+        requireWholeStatementAfterMissedDelete();
+    }
+
+    @Test
+    @ExpectedFailure("the statement")
+    void keepsStatementWholeWhoseWriterHadNoQuorumBeforeAndAfterMissedDelete() {
+        scenario.isolateNode(third);
+        increment(third, ONE, 1);
+        scenario.simulation.getNetwork().heal();
+        scenario.simulation.runFor(Duration.ofMillis(500));
+
+        requireWholeStatementAfterMissedDelete();
+    }
+
+    private void requireWholeStatementAfterMissedDelete() {
         bypassedNodes = List.of(third);
         execute(first, QUORUM, "DELETE FROM music.plays" + ROW);
         first.getMachine().killProcess();

@@ -69,6 +69,21 @@ class CounterScenarioTest extends CounterScenario {
         assertThat(readConverged()).containsExactly(3);
     }
 
+    /** After a rollback of its memory, the writer would replace a version of that cell that a quorum has acknowledged. */
+    @Test
+    void addsToNoEarlierCellWithoutQuorumRead() {
+        increment(third, ALL, 1);
+        scenario.isolateNode(third);
+        scenario.simulation.runFor(Duration.ofMillis(500));
+
+        increment(third, ONE, 2);
+        increment(third, ONE, 4);
+
+        assertThat(sumStatistics(CounterStatistics::openedCellCount)).isEqualTo(2);
+        scenario.simulation.getNetwork().heal();
+        assertThat(readConverged()).containsExactly(7);
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {
