@@ -53,11 +53,17 @@ record RestartSafety(ClusterStatus status, Map<String, Placement> placements) {
                                 : ""));
             }
         }
+        Set<String> voting = status.nodes().stream()
+                .filter(node -> remaining.contains(node.address())
+                        && node.report() != null
+                        && !node.report().isAcceptorFenced())
+                .map(MemberStatus::address)
+                .collect(Collectors.toSet());
         // Fewer acceptors can never spare one, and requests do not need them.
         return status.acceptors().size() >= 3
-                        && losesMajority(status.acceptors(), status.acceptors().size(), addresses, remaining)
+                        && losesMajority(status.acceptors(), status.acceptors().size(), addresses, voting)
                 ? Optional.of("the metadata acceptors would lose their majority: "
-                        + describeLoss(status.acceptors(), addresses, remaining))
+                        + describeLoss(status.acceptors(), addresses, voting))
                 : Optional.empty();
     }
 

@@ -190,7 +190,16 @@ public final class RollingRestartCommand extends AdminCommand {
         output.println("  draining");
         callNodes(runningAddresses, client -> client.call(AdminEndpoint.DRAIN, new AdminEndpoint.Empty(), timeout));
         // Another node may have failed during the drain.
-        waitUntilClear(client -> findObstacle(client, listAddresses(hostIds)), output);
+        try {
+            waitUntilClear(client -> findObstacle(client, listAddresses(hostIds)), output);
+        } catch (CommandException e) {
+            throw runningAddresses.isEmpty()
+                    ? e
+                    : new CommandException(
+                            e.getMessage() + "\n" + String.join(", ", runningAddresses)
+                                    + " stays drained, and serves no clients until it is restarted",
+                            e);
+        }
         output.println("  running the command");
         long commandStartNanos = System.nanoTime();
         callNodes(listAddresses(hostIds), client -> runCommand(client.getHost()));

@@ -2,6 +2,7 @@ package dev.tutti.cli.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.server.api.ClusterStatus;
 import dev.tutti.server.api.MemberStatus;
 import dev.tutti.server.api.Placement;
 import java.util.List;
@@ -60,6 +61,45 @@ class RestartSafetyTest {
                 .get()
                 .asString()
                 .contains("would lose its quorum", "--ignore-keyspace");
+    }
+
+    @Test
+    void doesNotCountOnFencedAcceptor() {
+        ClusterStatus base = StatusPrinterTest.createStatus(0);
+        List<MemberStatus> nodes = INTACT.stream()
+                .map(address -> new MemberStatus(
+                        address,
+                        null,
+                        "rack1",
+                        "NORMAL",
+                        true,
+                        false,
+                        1,
+                        StatusPrinterTest.createReport(address.equals(SECOND))))
+                .toList();
+        var status = new ClusterStatus(
+                FIRST,
+                1,
+                6,
+                base.verdict(),
+                List.of(),
+                base.total(),
+                List.of(),
+                nodes,
+                INTACT,
+                0,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                null);
+        var safety = new RestartSafety(status, Map.of());
+
+        assertThat(safety.findObstacle(List.of(FIRST)))
+                .get()
+                .asString()
+                .contains("acceptors would lose their majority");
+        assertThat(safety.findObstacle(List.of(SECOND))).isEmpty();
     }
 
     private static Optional<String> findObstacle(List<String> replicas, List<String> targets, String... stopping) {

@@ -18,28 +18,33 @@ import org.junit.jupiter.api.Test;
 class StatusPrinterTest {
     private static final int NODE_COUNT = 1000;
     private static final long WATERMARK_MICROS = 5_000_000;
-    static final NodeReport REPORT = new NodeReport(
-            ProcessState.SERVING,
-            true,
-            false,
-            false,
-            1,
-            new NodeReport.Traffic(0, 0, 0, List.of(), List.of()),
-            WATERMARK_MICROS,
-            3000,
-            0,
-            0,
-            0,
-            0,
-            0,
-            0,
-            0,
-            0,
-            List.of(),
-            List.of(),
-            List.of(),
-            List.of(),
-            null);
+    static final NodeReport REPORT = createReport(false);
+
+    static NodeReport createReport(boolean isAcceptorFenced) {
+        return new NodeReport(
+                ProcessState.SERVING,
+                true,
+                false,
+                false,
+                1,
+                new NodeReport.Traffic(0, 0, 0, List.of(), List.of()),
+                WATERMARK_MICROS,
+                3000,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                isAcceptorFenced,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                null);
+    }
 
     @Test
     void listsOnlyTheUnhealthyNodesOfLargeCluster() {

@@ -1,12 +1,16 @@
 package dev.tutti.cluster.absence;
 
+import dev.tutti.cluster.NodeStatus;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Decides when a member has been down for long enough to be excluded. Each inclusion doubles its delay. Not thread-safe. */
+/** Decides when a member has been absent for long enough to be excluded. Each inclusion doubles its delay. Not thread-safe. */
 final class AbsenceTimers {
     private static final int DELAY_INTERVALS = 10;
+    /** The delay for a node that is starting, long enough for a routine restart to pass without an epoch. */
+    private static final int START_DELAY_INTERVALS = 60;
+
     private static final int MAX_DOUBLING_COUNT = 5;
 
     /** The delay returns to its minimum this long after the last inclusion. */
@@ -23,8 +27,9 @@ final class AbsenceTimers {
         this.intervalNanos = intervalNanos;
     }
 
-    void recordLiveness(int nodeId, boolean isAlive, long nowNanos) {
-        if (isAlive) {
+    /** A start does not end the absence, since it may fail again. */
+    void recordStatus(int nodeId, NodeStatus status, long nowNanos) {
+        if (status == NodeStatus.SERVING || status == NodeStatus.DRAINING) {
             downNanosByNodeId.remove(nodeId);
         } else {
             downNanosByNodeId.putIfAbsent(nodeId, nowNanos);
@@ -39,11 +44,13 @@ final class AbsenceTimers {
         excludedIds = nodeIds;
     }
 
-    /** Call this only for a node that is down. One that has been since this node's start counts from the first call. */
-    boolean isOverdue(int nodeId, long nowNanos) {
+    /** Call this only for a node that is down or starting. One that has been absent since this node's start counts from the first call. */
+    boolean isOverdue(int nodeId, NodeStatus status, long nowNanos) {
         long downNanos = downNanosByNodeId.computeIfAbsent(nodeId, _ -> nowNanos);
         int doublingCount = Math.min(countFlaps(nodeId, nowNanos), MAX_DOUBLING_COUNT);
-        return nowNanos - downNanos >= (DELAY_INTERVALS * intervalNanos) << doublingCount;
+        long delayIntervals =
+                Math.max(DELAY_INTERVALS << doublingCount, status == NodeStatus.STARTING ? START_DELAY_INTERVALS : 0);
+        return nowNanos - downNanos >= delayIntervals * intervalNanos;
     }
 
     private int countFlaps(int nodeId, long nowNanos) {

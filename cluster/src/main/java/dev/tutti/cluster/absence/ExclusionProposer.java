@@ -1,19 +1,21 @@
 package dev.tutti.cluster.absence;
 
+import dev.tutti.cluster.NodeStatus;
 import dev.tutti.cluster.admission.RemovalGuard;
 import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.NodeState;
-import dev.tutti.cluster.metadata.QuorumPolicy;
 import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.cluster.paxos.Proposer;
+import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.core.runtime.RpcMethod;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Has the first live acceptor exclude the members that stay down, so that the other replicas can restart without them; see
+ * Has the first live acceptor exclude the members that stay down or never finish their start, so that the other replicas can restart without them; see
  * docs/internals/exclusion.md. No rule here is needed for safety. Confined to the control loop.
  */
 public final class ExclusionProposer {
@@ -53,8 +55,7 @@ public final class ExclusionProposer {
     public void start() {
         context.register(SYNC_METADATA, (_, _) -> context.log().rewriteHead().thenApply(_ -> true));
         context.liveness()
-                .addStatusListener(
-                        (nodeId, _) -> timers.recordLiveness(nodeId, context.isAlive(nodeId), context.getNowNanos()));
+                .addStatusListener((nodeId, status) -> timers.recordStatus(nodeId, status, context.getNowNanos()));
         context.log().addListener(this::recordExclusions);
         recordExclusions(context.getMetadata());
         runCheck();
@@ -66,23 +67,58 @@ public final class ExclusionProposer {
 
     private void runCheck() {
         ClusterMetadata metadata = context.getMetadata();
-        List<Integer> overdueIds = context.liveness().getDownNodeIds().stream()
-                .filter(nodeId -> timers.isOverdue(nodeId, context.getNowNanos()))
-                .filter(nodeId -> metadata.getNode(nodeId) != null
-                        && metadata.requireNode(nodeId).state() != NodeState.REMOVING)
+        List<Integer> overdueIds = metadata.getNodes().stream()
+                .filter(node -> node.state() != NodeState.REMOVING && isOverdue(metadata, node.id()))
+                .map(NodeInfo::id)
                 .toList();
-        List<Integer> survivorIds = overdueIds.isEmpty() || !context.isFirstLiveAcceptor() || !canUseExclusion(metadata)
-                ? List.of()
-                : listSurvivors(metadata, overdueIds, List.of());
-        if (survivorIds.isEmpty()) {
-            checkDelayIntervals = 1;
-            scheduleCheck();
+        if (overdueIds.isEmpty() || !context.isFirstLiveAcceptor()) {
+            scheduleFirstAttempt();
             return;
         }
-        var _ = excludeNodes(metadata, overdueIds, survivorIds).whenComplete((_, _) -> {
+        context.loop()
+                .requireSuccess(listAbsentNodes(metadata, overdueIds)
+                        .thenAccept(absentIds -> startExclusion(metadata, absentIds)));
+    }
+
+    private boolean isOverdue(ClusterMetadata metadata, int nodeId) {
+        NodeStatus status = context.liveness().getNodeStatus(nodeId);
+        boolean mayBeAbsent = status == NodeStatus.DOWN
+                || (status == NodeStatus.STARTING
+                        && nodeId != context.localNodeId()
+                        && metadata.isEnabled(ClusterFeature.EXCLUSION_OF_STARTING_NODES));
+        return mayBeAbsent && timers.isOverdue(nodeId, status, context.getNowNanos());
+    }
+
+    /** Omits the starting nodes whose shards answer, since those catch up or warm up. */
+    private CompletableFuture<List<Integer>> listAbsentNodes(ClusterMetadata metadata, List<Integer> overdueIds) {
+        var absentIds = new LinkedHashSet<>(overdueIds);
+        return Futures.collect(overdueIds.stream()
+                        .filter(context::isAlive)
+                        .map(nodeId -> removals.listHeldRanges(metadata, nodeId).thenAccept(reports -> {
+                            if (!reports.isEmpty()) {
+                                absentIds.remove(nodeId);
+                            }
+                        }))
+                        .toList())
+                .thenApply(_ -> List.copyOf(absentIds));
+    }
+
+    private void startExclusion(ClusterMetadata metadata, List<Integer> absentIds) {
+        List<Integer> survivorIds =
+                canUseExclusion(metadata, absentIds) ? listSurvivors(metadata, absentIds, List.of()) : List.of();
+        if (survivorIds.isEmpty()) {
+            scheduleFirstAttempt();
+            return;
+        }
+        var _ = excludeNodes(metadata, absentIds, survivorIds).whenComplete((_, _) -> {
             scheduleCheck();
             checkDelayIntervals = Math.min(2 * checkDelayIntervals, MAX_RETRY_DELAY_INTERVALS);
         });
+    }
+
+    private void scheduleFirstAttempt() {
+        checkDelayIntervals = 1;
+        scheduleCheck();
     }
 
     private void scheduleCheck() {
@@ -90,26 +126,29 @@ public final class ExclusionProposer {
     }
 
     /** A restarted replica needs other acceptors to confirm the exclusion. Three nodes with one down lack them. */
-    private boolean canUseExclusion(ClusterMetadata metadata) {
+    private boolean canUseExclusion(ClusterMetadata metadata, List<Integer> absentIds) {
+        var tolerance = new RebootTolerance(metadata, nodeId -> isPresent(nodeId, absentIds));
         return proposer.hasLiveMajority(metadata)
-                && streamLiveIds(metadata).count()
-                        > QuorumPolicy.getIntersectionCount(
-                                metadata.getAcceptorIds().size());
+                && streamPresentIds(metadata, absentIds).anyMatch(tolerance::toleratesNodeReboot);
     }
 
-    private Stream<Integer> streamLiveIds(ClusterMetadata metadata) {
-        return metadata.getNodes().stream().map(NodeInfo::id).filter(context::isAlive);
+    private boolean isPresent(int nodeId, List<Integer> absentIds) {
+        return context.isAlive(nodeId) && !absentIds.contains(nodeId);
+    }
+
+    private Stream<Integer> streamPresentIds(ClusterMetadata metadata, List<Integer> absentIds) {
+        return metadata.getNodes().stream().map(NodeInfo::id).filter(nodeId -> isPresent(nodeId, absentIds));
     }
 
     /** Returns the live members of the ranges that the exclusion would change. */
     private List<Integer> listSurvivors(ClusterMetadata metadata, List<Integer> nodeIds, List<Integer> unreadyIds) {
-        IntPredicate isAvailable = nodeId -> context.isAlive(nodeId) && !unreadyIds.contains(nodeId);
+        IntPredicate isAvailable = nodeId -> isPresent(nodeId, nodeIds) && !unreadyIds.contains(nodeId);
         return metadata.getKeyspaces().stream()
                 .flatMap(keyspace -> keyspace.replicaSets().streamValues())
                 .filter(replicas -> !replicas.equals(replicas.withExcluded(nodeIds::contains, isAvailable, 1)))
                 .map(ReplicaSet::members)
                 .flatMapToInt(Arrays::stream)
-                .filter(context::isAlive)
+                .filter(nodeId -> isPresent(nodeId, nodeIds))
                 .distinct()
                 .boxed()
                 .toList();
@@ -121,10 +160,16 @@ public final class ExclusionProposer {
             if (listSurvivors(metadata, nodeIds, unreadyIds).isEmpty()) {
                 return CompletableFuture.completedFuture(null);
             }
-            return syncLiveMembers(metadata)
-                    .thenCompose(_ -> proposer.propose(new RingChange.ExcludeNodes(nodeIds, unreadyIds)))
+            List<Integer> startingIds = nodeIds.stream()
+                    .filter(nodeId -> isOverdue(metadata, nodeId) && context.isAlive(nodeId))
+                    .toList();
+            var exclusion = new RingChange.ExcludeNodes(
+                    nodeIds,
+                    Stream.concat(unreadyIds.stream(), startingIds.stream()).toList());
+            return syncLiveMembers(metadata, nodeIds)
+                    .thenCompose(_ -> proposer.propose(exclusion))
                     .thenAccept(result -> LOGGER.info(
-                            "epoch {} excludes the nodes {} from majorities, because they are down",
+                            "epoch {} excludes the nodes {} from majorities, because they are down or do not start",
                             result.getEpoch(),
                             nodeIds));
         });
@@ -148,9 +193,9 @@ public final class ExclusionProposer {
     }
 
     /** Fails if a member has a full or hung disk. It could not apply the epoch, and replicas would refuse its requests. */
-    private CompletableFuture<?> syncLiveMembers(ClusterMetadata metadata) {
+    private CompletableFuture<?> syncLiveMembers(ClusterMetadata metadata, List<Integer> absentIds) {
         var request = new SyncRequest(context.getClusterId());
-        return Futures.collect(streamLiveIds(metadata)
+        return Futures.collect(streamPresentIds(metadata, absentIds)
                 .map(nodeId -> context.callMember(
                         metadata, nodeId, SYNC_METADATA, request, context.toNanos(SYNC_TIMEOUT_INTERVALS)))
                 .toList());

@@ -294,9 +294,12 @@ record MembershipEditor(MetadataBuilder builder) {
     private void excludeNodes(List<Integer> nodeIds, List<Integer> unreadyNodeIds) {
 
         IntPredicate isDown = nodeId -> builder.isDown(builder.requireNode(nodeId));
+        IntPredicate isAbsent = builder.isEnabled(ClusterFeature.EXCLUSION_OF_STARTING_NODES)
+                ? isDown.or(unreadyNodeIds::contains)
+                : isDown;
         builder.keyspaces.replaceAll((_, keyspace) -> keyspace.withReplicaSets(keyspace.replicaSets()
                 .map(replicas -> replicas.withExcluded(
-                        isDown.and(nodeIds::contains),
+                        isAbsent.and(nodeIds::contains),
                         isDown.or(unreadyNodeIds::contains).negate(),
                         builder.epoch))));
     }

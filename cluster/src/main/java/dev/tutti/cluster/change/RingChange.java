@@ -75,7 +75,7 @@ public sealed interface RingChange extends MetadataChange {
     record DemoteNodes(List<Integer> nodeIds) implements RingChange {}
 
     /**
-     * Excludes those of the nodes that are down from the majorities of their ranges. It skips the ranges in which they are
+     * Excludes those of the nodes that are down or among unreadyNodeIds from the majorities of their ranges. It skips the ranges in which they are
      * no minority, and those with another member that is down or among unreadyNodeIds.
      */
     record ExcludeNodes(List<Integer> nodeIds, List<Integer> unreadyNodeIds) implements RingChange {}

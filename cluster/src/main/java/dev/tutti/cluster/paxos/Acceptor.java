@@ -5,9 +5,9 @@ import dev.tutti.cluster.MetadataTrust;
 import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.log.EpochFetcher;
 import dev.tutti.cluster.log.MemberContext;
+import dev.tutti.cluster.metadata.AcceptorQuorum;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
-import dev.tutti.cluster.metadata.QuorumPolicy;
 import dev.tutti.cluster.paxos.PaxosProtocol.VoteRequest;
 import dev.tutti.cluster.paxos.PaxosProtocol.VoteResponse;
 import dev.tutti.core.runtime.Endpoint;
@@ -18,7 +18,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -173,7 +172,7 @@ public final class Acceptor {
                     .filter(response -> !hasPendingEntry || (response.lacksSavedEntry() && !response.isFenced()))
                     .map(VoteResponse::acceptorId)
                     .toList();
-            return intersectsEveryMajority(base, id -> id != localId, confirmingIds);
+            return AcceptorQuorum.canConfirmEpoch(base, id -> id == localId, confirmingIds::contains);
         };
     }
 
@@ -193,7 +192,8 @@ public final class Acceptor {
                                     responses.stream().map(VoteResponse::acceptorId), waitingIds.stream())
                             .toList();
                     return hasNoLaterHead(base, responses)
-                            && intersectsEveryMajority(base, id -> node == null || id != node.id(), confirmingIds);
+                            && AcceptorQuorum.canConfirmEpoch(
+                                    base, id -> node != null && id == node.id(), confirmingIds::contains);
                 });
     }
 
@@ -214,17 +214,6 @@ public final class Acceptor {
 
     private static boolean hasNoLaterHead(ClusterMetadata base, List<VoteResponse> responses) {
         return responses.stream().allMatch(response -> response.headEpoch() <= base.getEpoch());
-    }
-
-    /** Returns whether confirmingIds include a member of every majority, other than the node that isOther excludes. */
-    private static boolean intersectsEveryMajority(
-            ClusterMetadata base, IntPredicate isOther, List<Integer> confirmingIds) {
-        List<Integer> otherIds =
-                base.getAcceptorIds().stream().filter(isOther::test).toList();
-        int requiredCount = Math.min(
-                otherIds.size(),
-                QuorumPolicy.getIntersectionCount(base.getAcceptorIds().size()));
-        return otherIds.stream().filter(confirmingIds::contains).count() >= requiredCount;
     }
 
     private CompletableFuture<VoteResponse> handleRequest(Endpoint sender, VoteRequest request) {

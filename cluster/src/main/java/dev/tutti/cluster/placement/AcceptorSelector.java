@@ -4,6 +4,7 @@ import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.cluster.metadata.QuorumPolicy;
 import dev.tutti.cluster.metadata.Topology;
+import dev.tutti.cluster.version.ClusterFeature;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -15,7 +16,8 @@ import java.util.stream.Stream;
 
 /**
  * Chooses one, three or five acceptors: nodes that have finished their join first, then spread over racks, then live, then
- * already in office. Deterministic. See journal/bugs/membership/acceptors-that-cannot-vote.md.
+ * already in office. Liveness comes before the spread if only then a majority would survive the loss of any rack.
+ * Deterministic. See journal/bugs/membership/acceptors-that-cannot-vote.md.
  */
 public final class AcceptorSelector {
     private static final int PREFERRED_COUNT = 5;
@@ -23,6 +25,7 @@ public final class AcceptorSelector {
 
     private final List<Integer> incumbentIds;
     private final Predicate<NodeInfo> isDown;
+    private final boolean isLiveSelectionEnabled;
 
     /** The nodes that would add to the majority without adding a vote. */
     private final Predicate<NodeInfo> isDownNonIncumbent;
@@ -34,6 +37,8 @@ public final class AcceptorSelector {
     public AcceptorSelector(Topology previous, Predicate<NodeInfo> isDown) {
         this.isDown = isDown;
         incumbentIds = previous.acceptorIds();
+        isLiveSelectionEnabled = ClusterFeature.LIVE_ACCEPTOR_SELECTION.isEnabledAt(
+                NodeInfo.findCommonProtocolVersion(previous.nodes()));
 
         // A cluster that grows to three nodes must not wait for the end of an outage to get three acceptors.
         boolean hadThreeNodes = filterPlaceable(previous.nodes()).size() >= SMALL_COUNT;
@@ -52,7 +57,44 @@ public final class AcceptorSelector {
         if (QuorumPolicy.isMajority(selected.stream().filter(isDown).count(), selected.size())) {
             selected = selectLiveMajority(members, candidates, selected);
         }
+        if (isLiveSelectionEnabled) {
+            selected = keepSoleAcceptorIfJoinersPrevail(preferLiveAcceptors(candidates, selected));
+        }
         return listSortedIds(selected);
+    }
+
+    /** A rack that reboots beside an excluded one needs a majority of the acceptors in the other racks. */
+    private List<NodeInfo> preferLiveAcceptors(List<NodeInfo> candidates, List<NodeInfo> selected) {
+        List<NodeInfo> liveNodes = candidates.stream()
+                .filter(node -> node.state() == NodeState.NORMAL && !isDown.test(node))
+                .toList();
+        if (liveNodes.isEmpty() || selected.stream().noneMatch(isDown) || survivesRackLoss(selected)) {
+            return selected;
+        }
+        List<NodeInfo> liveSelection = selectAmong(liveNodes);
+        return survivesRackLoss(liveSelection) ? liveSelection : selected;
+    }
+
+    private boolean survivesRackLoss(List<NodeInfo> acceptors) {
+        return acceptors.stream()
+                .map(NodeInfo::rack)
+                .allMatch(rack -> QuorumPolicy.isMajority(
+                        acceptors.stream()
+                                .filter(node ->
+                                        !isDown.test(node) && !node.rack().equals(rack))
+                                .count(),
+                        acceptors.size()));
+    }
+
+    /** If joiners were a majority, their failure would block the epoch that cancels their joins. */
+    private List<NodeInfo> keepSoleAcceptorIfJoinersPrevail(List<NodeInfo> selected) {
+        List<NodeInfo> joinedNodes =
+                selected.stream().filter(node -> !isJoining(node)).toList();
+        return incumbentIds.size() == 1
+                        && listSortedIds(joinedNodes).equals(incumbentIds)
+                        && joinedNodes.stream().noneMatch(isDown)
+                ? joinedNodes
+                : selected;
     }
 
     /**

@@ -2,6 +2,7 @@ package dev.tutti.cluster.absence;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.cluster.NodeStatus;
 import java.util.BitSet;
 import org.junit.jupiter.api.Test;
 
@@ -30,23 +31,33 @@ class AbsenceTimersTest {
 
     @Test
     void restartsDelayWhenNodeAnswers() {
-        timers.recordLiveness(NODE_ID, false, 0);
-        timers.recordLiveness(NODE_ID, true, 8);
-        timers.recordLiveness(NODE_ID, false, 9);
+        timers.recordStatus(NODE_ID, NodeStatus.DOWN, 0);
+        timers.recordStatus(NODE_ID, NodeStatus.SERVING, 8);
+        timers.recordStatus(NODE_ID, NodeStatus.DOWN, 9);
 
-        assertThat(timers.isOverdue(NODE_ID, 18)).isFalse();
-        assertThat(timers.isOverdue(NODE_ID, 19)).isTrue();
+        assertThat(timers.isOverdue(NODE_ID, NodeStatus.DOWN, 18)).isFalse();
+        assertThat(timers.isOverdue(NODE_ID, NodeStatus.DOWN, 19)).isTrue();
+    }
+
+    @Test
+    void continuesDelayAcrossFailedStarts() {
+        timers.recordStatus(NODE_ID, NodeStatus.DOWN, 0);
+        timers.recordStatus(NODE_ID, NodeStatus.STARTING, 8);
+
+        assertThat(timers.isOverdue(NODE_ID, NodeStatus.DOWN, 10)).isTrue();
+        assertThat(timers.isOverdue(NODE_ID, NodeStatus.STARTING, 59)).isFalse();
+        assertThat(timers.isOverdue(NODE_ID, NodeStatus.STARTING, 60)).isTrue();
     }
 
     /** Takes the node down until it is excluded, includes it again, and returns the delay of the exclusion. */
     private long measureFlap() {
         long startNanos = nowNanos;
-        timers.recordLiveness(NODE_ID, false, nowNanos);
-        while (!timers.isOverdue(NODE_ID, nowNanos)) {
+        timers.recordStatus(NODE_ID, NodeStatus.DOWN, nowNanos);
+        while (!timers.isOverdue(NODE_ID, NodeStatus.DOWN, nowNanos)) {
             nowNanos++;
         }
         timers.recordExclusions(BitSet.valueOf(new long[] {1 << NODE_ID}), nowNanos);
-        timers.recordLiveness(NODE_ID, true, nowNanos);
+        timers.recordStatus(NODE_ID, NodeStatus.SERVING, nowNanos);
         timers.recordExclusions(new BitSet(), nowNanos);
         return nowNanos - startNanos;
     }

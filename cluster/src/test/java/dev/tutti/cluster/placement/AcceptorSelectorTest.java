@@ -6,6 +6,7 @@ import dev.tutti.cluster.TestMetadata;
 import dev.tutti.cluster.change.MetadataEditor;
 import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.Topology;
 import java.util.Arrays;
 import java.util.List;
@@ -51,13 +52,35 @@ class AcceptorSelectorTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 3", "2, 3", "3, 3", "4, 3", "5, 5"})
+    @CsvSource({"2, 3", "3, 3", "4, 3", "5, 5"})
     void selectsJoinersOnlyToReachThreeAcceptors(int normalCount, int expectedCount) {
         ClusterMetadata joining = startJoins(normalCount);
 
         assertThat(joining.getAcceptorIds()).hasSize(expectedCount);
         assertThat(joining.getAcceptorIds().stream().filter(nodeId -> nodeId > normalCount))
                 .hasSize(Math.max(0, 3 - normalCount));
+    }
+
+    @Test
+    void keepsSoleAcceptorWhileJoinersWouldBeMajority() {
+        ClusterMetadata joining = startJoins(1);
+
+        assertThat(joining.getAcceptorIds()).containsExactly(1);
+        assertThat(TestMetadata.completeMoves(joining).getAcceptorIds()).hasSize(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2 2 2, 1", "2 2 2 2, 0", "2 2 1 1, 0"})
+    void keepsAcceptorInDownRackOnlyIfTwoRacksRemain(String rackSizes, int expectedCount) {
+        ClusterMetadata metadata = TestMetadata.createCluster(16, parseSizes(rackSizes));
+        List<Integer> downIds = metadata.getNodes().stream()
+                .filter(node -> node.rack().equals("rack0"))
+                .map(NodeInfo::id)
+                .toList();
+
+        ClusterMetadata next = TestMetadata.applyWithDownNodes(metadata, downIds, new RingChange.RefreshAcceptors());
+
+        assertThat(next.getAcceptorIds().stream().filter(downIds::contains)).hasSize(expectedCount);
     }
 
     @Test

@@ -77,6 +77,7 @@ record NodeSample(
                 cluster.clockOffsetMicros(),
                 getUnreadyRangeCount(),
                 getUncoveredRangeCount(),
+                cluster.isAcceptorFenced(),
                 shards.stream()
                         .flatMap(shard -> shard.convergence().unavailableRanges().stream())
                         .map(ranges -> new NodeReport.UnavailableRanges(

@@ -25,6 +25,7 @@ import dev.tutti.server.api.ProcessState;
 import dev.tutti.server.api.Transfer;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class StatusSummarizerTest {
@@ -85,6 +86,45 @@ class StatusSummarizerTest {
                 .singleElement()
                 .asString()
                 .startsWith("10.0.0.3: excluded from QUORUM until its ranges answer reads");
+    }
+
+    @Test
+    void namesTheRebootsThatTheAcceptorsCouldNotConfirm() {
+        assertThat(summarize(excludeRack(6, 3), node -> node.id() % 3 == 0 ? null : IDLE)
+                        .warnings())
+                .anyMatch(warning -> warning.endsWith("another replica, but not of a whole rack (rack2, rack3)"));
+        assertThat(summarize(excludeRack(8, 4), node -> node.id() % 4 == 0 ? null : IDLE)
+                        .warnings())
+                .anyMatch(
+                        warning -> warning.endsWith("would survive the reboot of another replica, or of a whole rack"));
+        assertThat(summarize(excludeRack(4, 3), node -> node.id() == 3 ? null : IDLE)
+                        .warnings())
+                .noneMatch(warning -> warning.contains("would survive"))
+                .anyMatch(warning -> warning.contains("after a reboot of 10.0.0.1, 10.0.0.2 its ranges would wait"));
+    }
+
+    @Test
+    void namesTheCommandThatEndsTheOutageAfterARackHasRebooted() {
+        ClusterMetadata metadata = excludeRack(6, 3);
+        NodeReport rebooted =
+                TestReports.createRebootedReport(metadata.getKeyspace("zolt").id());
+
+        assertThat(summarize(metadata, node -> node.id() % 3 == 0 ? null : node.id() % 3 == 1 ? rebooted : IDLE)
+                        .warnings())
+                .noneMatch(warning -> warning.contains("would survive"))
+                .anyMatch(warning -> warning.contains("`tutti trust-disk --all --not-restored`"));
+    }
+
+    /** Excludes the nodes whose ids are multiples of rackCount. */
+    private static ClusterMetadata excludeRack(int nodeCount, int rackCount) {
+        ClusterMetadata base = TestReports.createCluster(nodeCount, rackCount);
+        List<Integer> downIds = IntStream.rangeClosed(1, nodeCount / rackCount)
+                .mapToObj(index -> index * rackCount)
+                .toList();
+        return MetadataEditor.apply(
+                base,
+                new LogEntry(
+                        0, base.getEpoch() + 1, 0, downIds, List.of(new RingChange.ExcludeNodes(downIds, List.of()))));
     }
 
     @Test

@@ -60,12 +60,13 @@ public final class TestReports {
             NodeReport.Traffic traffic,
             List<NodeReport.UnavailableRanges> unavailableRanges,
             List<Transfer> catchUps) {
-        return createReport(state, traffic, unavailableRanges, List.of(), catchUps, 4_000, false);
+        return createReport(state, traffic, unavailableRanges, List.of(), catchUps, 4_000, false, false);
     }
 
     public static NodeReport createIdleReport(List<Transfer> moves, long repairLagMillis, boolean isDiskFull) {
         var traffic = new NodeReport.Traffic(0, 0, 0, List.of(), List.of());
-        return createReport(ProcessState.SERVING, traffic, List.of(), moves, List.of(), repairLagMillis, isDiskFull);
+        return createReport(
+                ProcessState.SERVING, traffic, List.of(), moves, List.of(), repairLagMillis, isDiskFull, false);
     }
 
     private static NodeReport createReport(
@@ -75,7 +76,8 @@ public final class TestReports {
             List<Transfer> moves,
             List<Transfer> catchUps,
             long repairLagMillis,
-            boolean isDiskFull) {
+            boolean isDiskFull,
+            boolean isAcceptorFenced) {
         return new NodeReport(
                 state,
                 true,
@@ -93,11 +95,19 @@ public final class TestReports {
                 0,
                 0,
                 0,
+                isAcceptorFenced,
                 unavailableRanges,
                 moves,
                 catchUps,
                 isDiskFull ? List.of("the disk is full, so writes are refused; free space or add nodes") : List.of(),
                 TOP_USAGE);
+    }
+
+    /** Returns the report of an acceptor that has rebooted, and has no proof of its disk yet. */
+    public static NodeReport createRebootedReport(int keyspaceId) {
+        var ranges = new NodeReport.UnavailableRanges(keyspaceId, new byte[] {1}, new byte[] {1}, new byte[0]);
+        var traffic = new NodeReport.Traffic(0, 0, 0, List.of(), List.of());
+        return createReport(ProcessState.SERVING, traffic, List.of(ranges), List.of(), List.of(), 4_000, false, true);
     }
 
     public static NodeReport createReport(NodeReport.Traffic traffic) {

@@ -1,5 +1,6 @@
 package dev.tutti.simulator.cluster;
 
+import dev.tutti.cluster.absence.RebootTolerance;
 import dev.tutti.cluster.change.MetadataChange;
 import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.change.SchemaChange;
@@ -282,6 +283,21 @@ public final class SimulatedCluster {
         return listNodes(node -> !absentNodes.contains(node) && !isCovered(node)).stream()
                 .findFirst()
                 .map(node -> node + " is not covered");
+    }
+
+    /** Returns what tutti status would say of reboots while absentNodes do not report. */
+    public RebootTolerance predictReboots(List<SimulatedNode> absentNodes) {
+        List<Integer> votingIds = listNodes(node -> !absentNodes.contains(node) && node.isServing()).stream()
+                .filter(node -> !isAcceptorFenced(node))
+                .map(SimulatedNode::getNodeId)
+                .toList();
+        return new RebootTolerance(getLatestMetadata(), votingIds::contains);
+    }
+
+    public boolean isAcceptorFenced(SimulatedNode node) {
+        return simulation
+                .await(node.call(dataNode -> dataNode.getCluster().getStatus()))
+                .isAcceptorFenced();
     }
 
     private boolean isCovered(SimulatedNode node) {

@@ -1,5 +1,6 @@
 package dev.tutti.simulator.fault;
 
+import dev.tutti.cluster.absence.RebootTolerance;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.QuorumPolicy;
 import dev.tutti.simulator.cluster.SimulatedCluster;
@@ -74,30 +75,36 @@ final class OutageFaults {
         Optional<Runnable> loss = losses.prepareLoss(survivor);
         Runnable end = isolateNodes(absent);
         cluster.waitUntilPulled(() -> cluster.findUncoveredState(absent));
-        if (hasSpareAcceptor(absent)) {
-            loss.ifPresent(Runnable::run);
+        boolean isLossTolerated = cluster.predictReboots(absent).toleratesNodeReboot(survivor.getNodeId());
+        loss.ifPresent(Runnable::run);
+        if (isLossTolerated) {
             waitUntilVoting(survivor);
             for (int count = random.nextInt(MAX_REBOOT_COUNT); count >= 0; count--) {
-                SimulatedNode rebooted = drawSurvivor(absent).orElseThrow();
-                LOGGER.info("rebooting {} during the outage", rebooted);
-                rebooted.getMachine().losePower();
-                waitUntilVoting(rebooted);
+                rebootIfTolerated(drawSurvivor(absent).orElseThrow(), absent);
             }
-        } else {
-            loss.ifPresent(Runnable::run);
         }
         end.run();
     }
 
-    /** A node without ranges serves before its acceptor votes. Two acceptors that reboot together need the absent one. */
-    private void waitUntilVoting(SimulatedNode node) {
-        cluster.waitUntilPulled(() -> cluster.findRangeWithoutVote(node).or(() -> findAcceptorFence(node)));
+    /** Reboots the node's rack or else the node, if the status would say that the ranges survive it. */
+    private void rebootIfTolerated(SimulatedNode node, List<SimulatedNode> absent) {
+        RebootTolerance tolerance = cluster.predictReboots(absent);
+        List<SimulatedNode> rack =
+                cluster.listNodes(other -> other.getRack().equals(node.getRack()) && !absent.contains(other));
+        List<SimulatedNode> rebooted = rack.stream().allMatch(other -> tolerance.toleratesRackReboot(other.getNodeId()))
+                ? rack
+                : tolerance.toleratesNodeReboot(node.getNodeId()) ? List.of(node) : List.of();
+        LOGGER.info("rebooting {} during the outage", rebooted);
+        rebooted.forEach(other -> other.getMachine().losePower());
+        rebooted.forEach(this::waitUntilVoting);
     }
 
-    private Optional<String> findAcceptorFence(SimulatedNode node) {
-        var status = cluster.getSimulation()
-                .await(node.call(dataNode -> dataNode.getCluster().getStatus()));
-        return status.isAcceptorFenced() ? Optional.of("the acceptor of " + node + " is fenced") : Optional.empty();
+    /** A node without ranges serves before its acceptor votes, which is required too. */
+    private void waitUntilVoting(SimulatedNode node) {
+        cluster.waitUntilPulled(() -> cluster.findRangeWithoutVote(node)
+                .or(() -> cluster.isAcceptorFenced(node)
+                        ? Optional.of("the acceptor of " + node + " is fenced")
+                        : Optional.empty()));
     }
 
     /** Returns a rack or else a node that every range can exclude, or none. */
@@ -118,13 +125,6 @@ final class OutageFaults {
                                         && !replicas.withExcluded(absentIds::contains, _ -> true, 1)
                                                 .hasExclusion())
                         == 0;
-    }
-
-    /** Returns whether the other acceptors can confirm an epoch to any one that reboots. */
-    private boolean hasSpareAcceptor(List<SimulatedNode> absent) {
-        return countLiveAcceptors(absent)
-                > QuorumPolicy.getIntersectionCount(
-                        cluster.getLatestMetadata().getAcceptorIds().size());
     }
 
     private long countLiveAcceptors(List<SimulatedNode> absent) {

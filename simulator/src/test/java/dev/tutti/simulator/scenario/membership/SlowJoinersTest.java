@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.metadata.NodeInfo;
+import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.model.Operation.Outcome;
@@ -63,6 +64,34 @@ class SlowJoinersTest {
         assertThat(scenario.getNode(0).getMetadata().getNodes())
                 .extracting(NodeInfo::id)
                 .containsExactly(1, 2, 3);
+    }
+
+    @Test
+    void cancelsMoveAfterFailureOfBothJoinersOfOnlyNode() {
+        var scenario = new Scenario(1, 1, 1);
+        scenario.simulation
+                .getNetwork()
+                .setDropFilter(message -> message.getRpcMethod().equals("pull.open"));
+        List<SimulatedNode> joiners =
+                Stream.of("rack1", "rack2").map(scenario.cluster::addNode).toList();
+        joiners.forEach(SimulatedNode::start);
+        scenario.simulation.runUntil(() -> scenario.cluster.getLatestMetadata().getNodes().stream()
+                        .filter(node -> node.state() == NodeState.JOINING)
+                        .count()
+                == 2);
+        List<Integer> joinerIds = joiners.stream().map(SimulatedNode::getNodeId).toList();
+
+        joiners.forEach(joiner -> joiner.getMachine().losePower());
+        scenario.simulation.runFor(Duration.ofSeconds(5));
+
+        for (int joinerId : joinerIds) {
+            scenario.simulation.await(
+                    scenario.getNode(0).call(node -> node.getCluster().propose(new RingChange.CancelMove(joinerId))));
+        }
+        assertThat(scenario.getNode(0).getMetadata().getNodes())
+                .extracting(NodeInfo::id)
+                .containsExactly(1);
+        assertThat(writeKeysAtQuorum(scenario)).containsOnly(Outcome.ACKNOWLEDGED);
     }
 
     private static List<Outcome> writeKeysAtQuorum(Scenario scenario) {
