@@ -6,4 +6,6 @@
 
 **Fix.** That warm-up needs 2 GiB of free space, which exceeds the usual reserve by more than the scratch files. A node whose reserve is larger, because of a huge partition or a setting, can still meet it.
 
+**Cost.** A node with less free space serves its first load with cold code.
+
 **Test.** `writesNoScratchFilesBehindAnOpenPortOnANearlyFullDisk`.

@@ -6,4 +6,6 @@
 
 **Fix.** A device that stays slow under the smallest window sets a new reference. The tester's script then had no error in 30,000 reads.
 
+**Cost.** A device that other shards saturate for 250 ms, with reads of over 2 ms, gets a larger window than it should. That was not measured.
+
 **Test.** `ReadWindowTest.growsOnAParallelDeviceThatHasBecomeSlow`.

@@ -10,4 +10,6 @@ with 4 s until its floor was 21.6 s. Deletes up to that floor could have been pu
 **Fix.** `WithholdingRules` samples the grace period that each member knows, every 50 ms, and excuses a reported write that was older than one of those at that time. It does not read the replicas' floors,
 so a floor that is too high still fails a seed.
 
+**Cost.** None in the product. The checker excuses more writes than before.
+
 **Test.** The failing run, replayed with its own jars and only the new checker. No scenario covers it.

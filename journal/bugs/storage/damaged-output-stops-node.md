@@ -6,4 +6,6 @@
 
 **Fix.** `FullKeyIndexBuilder` reports it as an `IOException`, like any other failure of the output. The compaction is then abandoned, and its inputs stay.
 
+**Cost.** None on the path of a request. The compaction runs again.
+
 **Test.** `FullKeyIndexBuilderTest`.

@@ -54,7 +54,8 @@ final class RecoveryCheck {
         LOGGER.info("waiting for convergence");
         cluster.waitUntilNone(() ->
                 workload.getPendingCount() == 0 ? Optional.empty() : Optional.of("a request has not been answered"));
-        cluster.waitUntilNone(() ->
+        // A handover begins after the removal of its node, which needs pulls.
+        cluster.waitUntilPulled(() ->
                 cluster.getHistory().hasPendingHandover() ? Optional.of("a handover has not ended") : Optional.empty());
         cluster.getHistory().check();
         Duration maxClockOffset = cluster.getLayout().settings().cluster().maxClockOffset();

@@ -27,10 +27,18 @@ public record ClusterLayout(
     }
 
     public ClusterLayout withTransferTimeout(Duration timeout) {
+        return withTransferLimits(settings.convergence().transfer().pageBytes(), timeout);
+    }
+
+    public ClusterLayout withPageBytes(int pageBytes) {
+        return withTransferLimits(pageBytes, settings.convergence().transfer().timeout());
+    }
+
+    private ClusterLayout withTransferLimits(int pageBytes, Duration timeout) {
         ConvergenceSettings old = settings.convergence();
         TransferSettings limits = old.transfer();
         var transfer = new TransferSettings(
-                limits.pageBytes(),
+                pageBytes,
                 limits.minIngestBytes(),
                 limits.maxLoggedBytes(),
                 limits.maxIngestBytes(),

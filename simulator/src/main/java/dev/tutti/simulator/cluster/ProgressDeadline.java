@@ -1,92 +1,57 @@
 package dev.tutti.simulator.cluster;
 
-import dev.tutti.replication.ShardContext;
 import dev.tutti.replication.convergence.ConvergenceStatus;
 import java.time.Duration;
-import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
 
 /**
- * The limit of a step of recovery that waits for ranges. With pages of one row on a slow disk, a few thousand rows need
- * longer than TIMEOUT. So the step may go on while pages keep being transferred, under two conditions:
- *
- * <ul>
- *   <li>Nothing that it waits for has spent TIMEOUT without a pull of its own. See {@link StallTimers}.
- *   <li>It exceeds TIMEOUT by at most one pass over a node's data, and the time of the pulls that {@link PullHistory}
- *       finds needed.
- * </ul>
+ * The limit of a step of recovery that waits for pulls. It is fixed when the step begins: TIMEOUT, or the time that
+ * {@link BacklogEstimator} gives for the backlog if that is longer. A longer limit is only for transfers, so a step also
+ * fails once it has spent TIMEOUT, in total, without any.
  */
 final class ProgressDeadline {
     static final Duration TIMEOUT = Duration.ofMinutes(3);
 
-    /** Before, during and after a move. It bounds an endless pull, and an endless series of versions. */
-    private static final int MAX_PASS_COUNT_PER_PEER = 3;
-
     private final SimulatedCluster cluster;
-    private final PullHistory pulls;
-    private final StallTimers stalls;
     private final long deadlineNanos;
+    private final boolean exceedsTimeout;
+    private long sampleNanos;
     private long transferredBytes;
-    private long lastPageNanos;
+    private long idleNanos;
 
     ProgressDeadline(SimulatedCluster cluster) {
         this.cluster = cluster;
-        pulls = new PullHistory(cluster);
-        stalls = new StallTimers(cluster);
-        lastPageNanos = cluster.getSimulation().getNowNanos();
-        deadlineNanos = lastPageNanos + TIMEOUT.toNanos();
+        long pullNanos = BacklogEstimator.estimatePullNanos(cluster);
+        sampleNanos = cluster.getSimulation().getNowNanos();
+        deadlineNanos = sampleNanos + Math.max(TIMEOUT.toNanos(), pullNanos);
+        exceedsTimeout = pullNanos > TIMEOUT.toNanos();
+        transferredBytes = countTransferredBytes();
     }
 
     /** Call this at every poll. */
     boolean hasPassed() {
-        stalls.sampleRanges(pulls.samplePulls());
         long nowNanos = cluster.getSimulation().getNowNanos();
-        if (nowNanos < deadlineNanos - 2 * PullHistory.MAX_PAGE_INTERVAL.toNanos()) {
-            return false;
-        }
-        long byteCount = cluster.listNodes(SimulatedNode::isServing).stream()
-                .mapToLong(node -> sumShards(node, ProgressDeadline::countTransferredBytes))
-                .sum();
-        if (byteCount != transferredBytes) {
+        if (exceedsTimeout) {
+            long byteCount = countTransferredBytes();
+            idleNanos += byteCount == transferredBytes ? nowNanos - sampleNanos : 0;
             transferredBytes = byteCount;
-            lastPageNanos = nowNanos;
+            sampleNanos = nowNanos;
         }
-        return nowNanos > deadlineNanos
-                && (nowNanos - lastPageNanos > PullHistory.MAX_PAGE_INTERVAL.toNanos()
-                        || stalls.getMaxStallNanos() > TIMEOUT.toNanos()
-                        || nowNanos - deadlineNanos > computeExtensionNanos());
-    }
-
-    private long computeExtensionNanos() {
-        long passNanos = computePassNanos();
-        int peerCount = cluster.getNodes().size() - 1;
-        return passNanos + Math.min(pulls.getNeededPullNanos(), passNanos * peerCount * MAX_PASS_COUNT_PER_PEER);
-    }
-
-    /** Returns one disk access per page of the largest node's data. */
-    private long computePassNanos() {
-        long dataBytes = cluster.listNodes(SimulatedNode::isServing).stream()
-                .mapToLong(node -> sumShards(
-                        node,
-                        shard -> shard.storageMaintenance().getStatistics().fileBytes()))
-                .max()
-                .orElse(0);
-        ClusterLayout layout = cluster.getLayout();
-        return dataBytes
-                / layout.settings().convergence().transfer().pageBytes()
-                * layout.maxDiskLatency().toNanos();
+        return nowNanos > deadlineNanos || idleNanos > TIMEOUT.toNanos();
     }
 
     /** Omits sentDigestBytes, which every round raises, even in a stall. */
-    private static long countTransferredBytes(ShardContext shard) {
-        ConvergenceStatus.Counters counters = shard.convergence().getStatus().counters();
-        return counters.scannedBytes() + counters.sentRowBytes();
-    }
-
-    private static long sumShards(SimulatedNode node, ToLongFunction<ShardContext> measure) {
-        return IntStream.range(0, node.getDataNode().getDataServices().size())
-                .mapToObj(node.getDataNode()::getShard)
-                .mapToLong(measure)
-                .sum();
+    private long countTransferredBytes() {
+        long byteCount = 0;
+        for (SimulatedNode node : cluster.listNodes(SimulatedNode::isServing)) {
+            for (int shard = 0; shard < node.getShardCount(); shard++) {
+                ConvergenceStatus.Counters counters = node.getDataNode()
+                        .getShard(shard)
+                        .convergence()
+                        .getStatus()
+                        .counters();
+                byteCount += counters.scannedBytes() + counters.sentRowBytes();
+            }
+        }
+        return byteCount;
     }
 }
