@@ -78,6 +78,7 @@
 - [Reads as plan, load and merge](design/read-plan.md)
 - [Reads of partitions that are being written](design/read-repair.md)
 - [How many reads a shard keeps in the device](design/read-window.md)
+- [The simulator's limit on a recovery](design/recovery-limit.md)
 - [Options rejected before the first line of code](design/rejected-options.md)
 - [Detecting a driver's repetition of a statement](design/repeated-statements.md)
 - [Excluding an absent replica](design/replica-exclusion.md)
@@ -379,6 +380,7 @@
 - [Short invalid statements filled the heap for good](bugs/limits/parser-cache-leak.md)
 - [One statement of a role without rights stopped a node](bugs/limits/parser-stack-overflow.md)
 - [One fast read keeps the window of disk reads small](bugs/limits/read-window-stays-at-minimum.md)
+- [Too many reads in flight collapse the disk](bugs/limits/reads-overfill-device-queue.md)
 - [A long prepared statement was compiled on the loop after each schema change](bugs/limits/recompilation-on-the-loop.md)
 - [One statement that repeats a value stopped the node](bugs/limits/repeated-value-expansion.md)
 - [Each reset connection logged a warning](bugs/limits/reset-connection-log-flood.md)
@@ -457,6 +459,7 @@
 - [`status --require-converged` passed while copies lacked writes](bugs/replication/false-convergence-after-stop.md)
 - [Four ways in which a forwarded statement waited or timed out without a fault](bugs/replication/forwarded-statements-starve.md)
 - [A node that returned from a partition repaired every read](bugs/replication/healed-node-repairs-every-read.md)
+- [Hedged reads keep a disk's queue long](bugs/replication/hedges-feed-disk-queue.md)
 - [One imported row makes a peer compare a whole backlog again](bugs/replication/import-repeats-backlog-scan.md)
 - [A returned joiner and three provisional rebuilds wait for each other](bugs/replication/joiner-waits-for-provisional-rebuilds.md)
 - [Large rows delay repair (open)](bugs/replication/large-rows-delay-repair.md)

@@ -51,7 +51,7 @@ The rule stays because it removes repetitions that have no purpose, which the ne
 
 ## The limit
 
-`ProgressDeadline` allowed three minutes and one pass over a node's data. Seed 80000123 shows that the protocol needs more without any repetition.
+This section describes a limit that was [replaced later](../../design/recovery-limit.md). `ProgressDeadline` allowed three minutes and one pass over a node's data. Seed 80000123 shows that the protocol needs more without any repetition.
 [A review](../../reviews/second-independent-check.md) also found the limit too weak: any transfer extended any step. It was replaced:
 
 - A step that does not wait for pulls has a fixed three minutes again.
@@ -99,7 +99,7 @@ third replica since the last pull, the scan starts at the complete HLC time agai
 
 The third option below would remove it. It does not apply to a source that rebuilds, as in 81604718.
 
-**The limit has three faults, which are open too.** Each makes it fail a seed that it was meant to allow.
+**That limit had three faults, which its replacement lacks.** Each made it fail a seed that it was meant to allow.
 
 - `RecoveryCheck` waits for a handover with `waitUntilNone`, although that step can depend on pulls. The handover itself showed no fault.
 - `StallTimers` compares a watermark with the true time. In 81702673 the cluster clock was 4.3 s behind that, so a converged range seemed older than 10 s for two thirds of the time. The seed passes within the limit if the lag is added to the watermark.
