@@ -134,6 +134,9 @@ final class InMemoryDataService implements DataService {
     public RequestPacer getPacer() {
         return new RequestPacer() {
             @Override
+            public void recordRefusal() {}
+
+            @Override
             public void recordLiveRequest() {
                 liveRequestCount++;
             }

@@ -159,6 +159,7 @@ public final class CqlShard {
 
     /** Records a request that the {@link AdmissionGate} has refused after waitNanos. */
     void recordRefusal(long waitNanos) {
+        pacer.recordRefusal();
         observer.recordRequest(
                 index,
                 RequestKind.OTHER,

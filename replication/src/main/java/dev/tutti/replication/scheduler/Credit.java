@@ -1,7 +1,7 @@
 package dev.tutti.replication.scheduler;
 
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongToDoubleFunction;
+import java.util.function.LongPredicate;
 
 /** The time that slices may use, which accrues at a {@link BackgroundShare}. Not thread-safe. */
 final class Credit {
@@ -11,13 +11,13 @@ final class Credit {
     private static final long MAX_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     private final BackgroundShare share;
-    private final LongToDoubleFunction minRate;
+    private final LongPredicate isHeldAtMinimum;
     private long creditNanos;
     private long updateNanos;
 
-    /** @param minRate returns, for a monotonic time, the rate that applies instead of the share if it is higher */
-    Credit(BackgroundShare share, LongToDoubleFunction minRate, long nowNanos) {
-        this.minRate = minRate;
+    /** @param isHeldAtMinimum tells, for a monotonic time, whether the share's minimum applies instead of the share */
+    Credit(BackgroundShare share, LongPredicate isHeldAtMinimum, long nowNanos) {
+        this.isHeldAtMinimum = isHeldAtMinimum;
         this.share = share;
         updateNanos = nowNanos;
     }
@@ -41,6 +41,6 @@ final class Credit {
     }
 
     private double getRate(long nowNanos) {
-        return Math.max(share.getShare(), minRate.applyAsDouble(nowNanos));
+        return isHeldAtMinimum.test(nowNanos) ? share.getMinShare() : share.getShare();
     }
 }

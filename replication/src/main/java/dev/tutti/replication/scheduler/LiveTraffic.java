@@ -12,10 +12,15 @@ final class LiveTraffic {
 
     static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Longer than the queues of an overloaded node take to fill again. */
+    static final long SATURATION_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private volatile long endNanos;
+    private volatile long saturationEndNanos;
 
     LiveTraffic(long nowNanos) {
         endNanos = nowNanos;
+        saturationEndNanos = nowNanos;
     }
 
     /** Records that a shard has had {@link #MIN_REQUEST_COUNT} requests between startNanos and nowNanos. */
@@ -24,6 +29,20 @@ final class LiveTraffic {
         if (nowNanos - startNanos < WINDOW_NANOS && endNanos - nowNanos < WINDOW_NANOS) {
             endNanos = nowNanos + 2 * WINDOW_NANOS;
         }
+    }
+
+    void recordRefusal(long nowNanos) {
+        if (saturationEndNanos - nowNanos < SATURATION_NANOS - BackgroundShare.PERIOD_NANOS) {
+            saturationEndNanos = nowNanos + SATURATION_NANOS;
+        }
+    }
+
+    /**
+     * Returns whether a shard has lately refused a request. Latency cannot tell that: admission holds it constant, and the
+     * {@link LatencyBaseline} then follows it.
+     */
+    boolean isSaturated(long nowNanos) {
+        return saturationEndNanos - nowNanos > 0;
     }
 
     boolean isPresent(long nowNanos) {

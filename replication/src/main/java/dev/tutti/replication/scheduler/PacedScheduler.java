@@ -8,7 +8,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.LongToDoubleFunction;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,8 +37,9 @@ public final class PacedScheduler implements BackgroundScheduler, RequestPacer {
      */
     private final Lane convergence;
 
+    /** It does not yield to refusals, since requests get more expensive while compaction lags. */
     private final Lane maintenance;
-    private final IngestLoad ingestLoad;
+
     private final LiveTraffic traffic;
     private int liveRequestCount;
     private long liveCountStartNanos;
@@ -50,9 +51,8 @@ public final class PacedScheduler implements BackgroundScheduler, RequestPacer {
         liveCountStartNanos = nowNanos;
         processor = new Throttle(controller.getProcessor(), nowNanos);
         disk = new Throttle(controller.getDisk(), nowNanos);
-        ingestLoad = new IngestLoad(nowNanos);
-        convergence = new Lane(controller, ingestLoad::getTransferShare, nowNanos);
-        maintenance = new Lane(controller, _ -> 0, nowNanos);
+        convergence = new Lane(controller, traffic::isSaturated, nowNanos);
+        maintenance = new Lane(controller, _ -> false, nowNanos);
     }
 
     /** Records the latency of a live request that this shard coordinated or served. */
@@ -68,6 +68,11 @@ public final class PacedScheduler implements BackgroundScheduler, RequestPacer {
             liveCountStartNanos = nowNanos;
             liveRequestCount = 0;
         }
+    }
+
+    @Override
+    public void recordRefusal() {
+        traffic.recordRefusal(loop.getClock().getMonotonicNanos());
     }
 
     public boolean hasLiveTraffic() {
@@ -122,10 +127,7 @@ public final class PacedScheduler implements BackgroundScheduler, RequestPacer {
 
     private <T> CompletableFuture<T> submit(Slice<T> slice) {
         if (slice.kind == JobKind.FLUSH) {
-            return slice.starter
-                    .apply(slice::callAndMeasure)
-                    .whenComplete((_, _) ->
-                            ingestLoad.recordFlushSlice(loop.getClock().getMonotonicNanos(), slice.cpuNanos));
+            return slice.starter.apply(slice.task);
         }
         if (slice.kind == JobKind.SCAN) {
             slice.timeout = loop.schedule(MAX_SCAN_DELAY_NANOS, slice::startOverdue);
@@ -147,9 +149,9 @@ public final class PacedScheduler implements BackgroundScheduler, RequestPacer {
         private int runningCount;
         private boolean isWakeupScheduled;
 
-        Lane(BackgroundController controller, LongToDoubleFunction minProcessorRate, long nowNanos) {
-            processorCredit = new Credit(controller.getProcessor(), minProcessorRate, nowNanos);
-            diskCredit = new Credit(controller.getDisk(), _ -> 0, nowNanos);
+        Lane(BackgroundController controller, LongPredicate isHeldAtMinimum, long nowNanos) {
+            processorCredit = new Credit(controller.getProcessor(), isHeldAtMinimum, nowNanos);
+            diskCredit = new Credit(controller.getDisk(), isHeldAtMinimum, nowNanos);
         }
 
         void startSlices() {

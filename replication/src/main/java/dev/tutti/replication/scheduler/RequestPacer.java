@@ -8,6 +8,9 @@ public interface RequestPacer {
         public void recordLiveRequest() {}
 
         @Override
+        public void recordRefusal() {}
+
+        @Override
         public double useShare() {
             return Double.POSITIVE_INFINITY;
         }
@@ -15,6 +18,9 @@ public interface RequestPacer {
 
     /** Records a read or write that is not background work. */
     void recordLiveRequest();
+
+    /** Records that the shard has refused a request for lack of capacity. */
+    void recordRefusal();
 
     /** Records that background requests run, and returns their share: at most 2, or infinite without live traffic. */
     double useShare();

@@ -13,6 +13,7 @@ import dev.tutti.core.runtime.WorkClass;
 import dev.tutti.testkit.simulation.Simulation;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -29,6 +30,10 @@ class PacedSchedulerTest {
     private static final long MILLISECOND_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long SLICE_NANOS = 5 * MILLISECOND_NANOS;
     private static final Duration WINDOW = Duration.ofSeconds(5);
+
+    /** The controller tries one increment above the minimum in every second period. */
+    private static final double MEAN_MIN_SHARE =
+            BackgroundController.MIN_PROCESSOR_SHARE * (1 + BackgroundShare.RELATIVE_INCREMENT / 2);
 
     private final Simulation simulation = new Simulation(1);
     private final EventLoop loop =
@@ -101,9 +106,7 @@ class PacedSchedulerTest {
         startEndlessJob(JobKind.AUDIT);
         startEndlessJob(JobKind.COMPACTION);
 
-        // The controller tries one increment above the minimum in every second period.
-        double expectedShare = BackgroundController.MIN_PROCESSOR_SHARE * (1 + BackgroundShare.RELATIVE_INCREMENT / 2);
-        assertThat(measureShare()).isCloseTo(expectedShare, withinPercentage(5));
+        assertThat(measureShare()).isCloseTo(MEAN_MIN_SHARE, withinPercentage(5));
     }
 
     @Test
@@ -122,25 +125,46 @@ class PacedSchedulerTest {
                         .thenCompose(_ -> loop.delay(MILLISECOND_NANOS))
                         .thenApply(_ -> true)));
 
-        double minShare = BackgroundController.MIN_PROCESSOR_SHARE;
-        assertThat(measureShare(transferNanos::get)).isBetween(minShare, 1.25 * minShare);
-        assertThat(measureShare(() -> cpuNanos - transferNanos.get())).isBetween(minShare, 1.25 * minShare);
+        assertThat(measureShare(transferNanos::get)).isCloseTo(MEAN_MIN_SHARE, withinPercentage(5));
+        assertThat(measureShare(() -> cpuNanos - transferNanos.get())).isCloseTo(MEAN_MIN_SHARE, withinPercentage(5));
     }
 
+    /** The flushes stand for any rate of writes, which must not raise the minimum. */
     @Test
-    void givesTransfersMultipleOfTheTimeOfFlushes() {
+    void keepsAllJobsWithinTheMinimumSharesOfBothLanes() {
         var flushNanos = new AtomicLong();
         startSlowRequests(() -> !controller.getProcessor().isAtMinimum());
-        startEndlessJob(JobKind.REPAIR);
+        for (JobKind kind : EnumSet.complementOf(EnumSet.of(JobKind.FLUSH))) {
+            startEndlessJob(kind);
+        }
         loop.scheduleRepeatedly(
                 10 * SLICE_NANOS,
                 () -> loop.requireSuccess(scheduler.runBlocking(JobKind.FLUSH, () -> {
                     cpuNanos += SLICE_NANOS;
                     return flushNanos.addAndGet(SLICE_NANOS);
                 })));
-        simulation.runFor(WINDOW.multipliedBy(6));
 
-        assertThat(measureShare(() -> cpuNanos - flushNanos.get())).isBetween(0.6, 0.8);
+        assertThat(measureShare(() -> cpuNanos - flushNanos.get())).isCloseTo(2 * MEAN_MIN_SHARE, withinPercentage(5));
+    }
+
+    /** Admission keeps the latency of a saturated node constant, however many requests background work displaces. */
+    @Test
+    void holdsTransfersAtTheMinimumSharesWhileAnotherShardRefusesRequests() {
+        startSlowRequests(() -> true);
+        simulation.runFor(WINDOW);
+        var isSaturated = new AtomicBoolean(true);
+        var otherShard = new PacedScheduler(loop, controller);
+        loop.scheduleRepeatedly(100 * MILLISECOND_NANOS, () -> {
+            if (isSaturated.get()) {
+                otherShard.recordRefusal();
+            }
+        });
+        startEndlessJob(JobKind.REPAIR);
+
+        assertThat(measureShare()).isCloseTo(BackgroundController.MIN_PROCESSOR_SHARE, withinPercentage(5));
+
+        isSaturated.set(false);
+        assertThat(measureShare()).isGreaterThan(0.8 * BackgroundShare.MAX_SHARE);
     }
 
     @Test
