@@ -22,6 +22,9 @@ public interface TransferStore {
      */
     Export openExport(ScanRequest request, long minShippedBytes);
 
+    /** Returns an upper bound of the HLC times of the atoms that are stored in range. Does no I/O. */
+    long getMaxRangeHlcTime(int range);
+
     /** Estimates the size in files of the tables and ranges of request. */
     long estimateBytes(ScanRequest request);
 

@@ -35,8 +35,12 @@ class ScanTest {
     }
 
     private long countScannedBlocks(BitSet ranges, long minHlcTime) throws StorageException {
+        return countScannedBlocks(new ScanRequest(null, ranges, minHlcTime, null));
+    }
+
+    private long countScannedBlocks(ScanRequest request) throws StorageException {
         long initialCount = fixture.engine.getStatistics().scannedBlockCount();
-        fixture.scan(new ScanRequest(null, ranges, minHlcTime, null));
+        fixture.scan(request);
         fixture.simulation.runFor(Duration.ofMillis(1));
         return fixture.engine.getStatistics().scannedBlockCount() - initialCount;
     }
@@ -53,6 +57,23 @@ class ScanTest {
         assertThat(countScannedBlocks(ALL_RANGES, 20)).isZero();
         assertThat(countScannedBlocks(ALL_RANGES, 10)).isBetween(1L, totalCount / 15);
         assertThat(countScannedBlocks(BitSet.valueOf(new long[] {1 << 5}), 0)).isBetween(1L, totalCount / 10);
+    }
+
+    @Test
+    void readsNoFileWhoseHlcTimesAreIgnoredInTheRange() throws StorageException {
+        fixture.writeFile(createInserts(20, 10));
+        fixture.writeFile(createInserts(1, 20));
+        long totalCount = countScannedBlocks(ALL_RANGES, 0);
+
+        assertThat(countScannedBlocks(createRequest((_, min, max) -> min >= 20 && max <= 20)))
+                .isBetween(1L, totalCount / 10);
+        assertThat(countScannedBlocks(createRequest((range, min, _) -> min >= 20 && range % 4 < 2)))
+                .isBetween(totalCount / 3, 2 * totalCount / 3);
+        assertThat(countScannedBlocks(createRequest((_, min, _) -> min > 20))).isEqualTo(totalCount);
+    }
+
+    private static ScanRequest createRequest(ScanRequest.IgnoredTimes ignoredTimes) {
+        return new ScanRequest(null, ALL_RANGES, 0, null, ignoredTimes);
     }
 
     @Test

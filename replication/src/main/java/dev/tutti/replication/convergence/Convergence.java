@@ -2,6 +2,7 @@ package dev.tutti.replication.convergence;
 
 import dev.tutti.cluster.ClusterService;
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.runtime.BackgroundScheduler;
 import dev.tutti.core.runtime.Endpoint;
@@ -38,6 +39,7 @@ import dev.tutti.replication.convergence.state.RebuildMark;
 import dev.tutti.replication.convergence.state.ReplicaLink;
 import dev.tutti.replication.convergence.state.ReplicaTable;
 import dev.tutti.replication.convergence.state.StateStore;
+import dev.tutti.replication.transfer.HlcIntervals;
 import dev.tutti.replication.transfer.TransferContext;
 import dev.tutti.replication.transfer.TransferCounters;
 import dev.tutti.replication.transfer.TransferSource;
@@ -264,6 +266,14 @@ public final class Convergence {
         }
         keyspace.sums.add(keyspace.getSlot(range), hlcTime, hash);
         lastAdmittedHlcTime = hlcTime;
+    }
+
+    /** Follows {@link #recordAdmittedWrite} if the write also has atoms between the HLC times at which it was recorded. */
+    public void recordMergedWrite(int keyspaceId, int range, Mutation.Times times) {
+        RangeReplica replica = table.getReplica(keyspaceId, range);
+        if (replica != null) {
+            replica.total.recordUncountedAtoms(HlcIntervals.ALL.remove(times.minHlcTime(), times.maxHlcTime()));
+        }
     }
 
     /** See {@link ClosedTimestampPublisher#keepOpenUntil}. */

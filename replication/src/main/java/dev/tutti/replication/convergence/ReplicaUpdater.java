@@ -163,6 +163,7 @@ final class ReplicaUpdater {
             if (context.settings().isEnabled()) {
                 replica.getLinks().requirePullsOncePerStall(stallThresholdMicros);
             }
+            replica.startCountingIfStopped(context.transferStore());
             summarizer.indexReplica(replica);
             coverage.updateReplica(replica);
             boolean isPending = replica.hasPendingWork() || readiness.needsBootstrap(replica);

@@ -300,6 +300,7 @@ public final class Replica {
             convergence.recordAdmittedWrite(keyspaceId, range, times.minHlcTime(), hash);
             if (times.maxHlcTime() != times.minHlcTime()) {
                 convergence.recordAdmittedWrite(keyspaceId, range, times.maxHlcTime(), hash);
+                convergence.recordMergedWrite(keyspaceId, range, times);
             }
         }
 

@@ -14,7 +14,6 @@ public interface ImportGuard {
      * Follows {@link #checkImport} in the same task, before the atoms of a range are handed to storage.
      *
      * @param rangeIndex an index of {@link TransferScope#ranges}
-     * @param minHlcTime none of the atoms has a lower HLC time
      */
-    default void recordAtoms(int rangeIndex, long minHlcTime) {}
+    default void recordAtoms(int rangeIndex, ImportedTimes times) {}
 }

@@ -3,10 +3,8 @@ package dev.tutti.replication.transfer;
 import dev.tutti.cluster.metadata.InternalTable;
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
-import dev.tutti.core.data.AtomCursor;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
-import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.RowFragments;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.storage.Ingest;
@@ -44,8 +42,8 @@ final class RowImporter implements WriteCallback {
     /** Written like stagedKey. */
     private boolean mayHaveInternalRows;
 
-    /** Per range of scope, a lower bound of the HLC times that were staged. Written like stagedKey. */
-    private final long[] stagedMinHlcTimes;
+    /** Per range of scope, the HLC times that were staged. Written like stagedKey. */
+    private final ImportedTimes[] stagedTimes;
 
     private long ingestBytes;
     private long receivedBytes;
@@ -63,9 +61,9 @@ final class RowImporter implements WriteCallback {
         this.context = context;
         this.scope = scope;
         this.guard = guard;
-        stagedMinHlcTimes = new long[scope.ranges().length];
+        stagedTimes = new ImportedTimes[scope.ranges().length];
         // The rows of a snapshot are not parsed, and its shipped files not even opened.
-        Arrays.fill(stagedMinHlcTimes, commitsAtOnce || scope.purpose() == Purpose.BOOTSTRAP ? 0 : Long.MAX_VALUE);
+        Arrays.setAll(stagedTimes, _ -> new ImportedTimes(!commitsAtOnce && scope.purpose() != Purpose.BOOTSTRAP));
     }
 
     /**
@@ -235,8 +233,8 @@ final class RowImporter implements WriteCallback {
             return CompletableFuture.completedFuture(null);
         }
         guard.checkImport(sourcePosition);
-        for (int index = 0; index < stagedMinHlcTimes.length; index++) {
-            guard.recordAtoms(index, stagedMinHlcTimes[index]);
+        for (int index = 0; index < stagedTimes.length; index++) {
+            guard.recordAtoms(index, stagedTimes[index]);
         }
         // A file bypasses the log, and must not become durable before what the guard has logged.
         return context.storage().awaitDurable().thenCompose(_ -> {
@@ -255,24 +253,9 @@ final class RowImporter implements WriteCallback {
             int rowsLength = input.readVarInt();
             int rowsOffset = input.skip(rowsLength);
             file.append(key, input.array(), rowsOffset, rowsLength);
-            int index = scope.findRangeIndex(key, context.rangeCount());
-            if (stagedMinHlcTimes[index] > 0) {
-                stagedMinHlcTimes[index] =
-                        Math.min(stagedMinHlcTimes[index], findMinHlcTime(input.array(), rowsOffset, rowsLength));
-            }
+            stagedTimes[scope.findRangeIndex(key, context.rangeCount())].addRows(input.array(), rowsOffset, rowsLength);
         }
         return file;
-    }
-
-    private static long findMinHlcTime(byte[] rows, int offset, int length) {
-        long minHlcTime = Long.MAX_VALUE;
-        var atom = new AtomCursor();
-        for (RowCursor row = new RowCursor().reset(rows, offset, length); row.next(); ) {
-            for (boolean hasAtom = atom.reset(row).next(); hasAtom; hasAtom = atom.nextDistinct()) {
-                minHlcTime = Math.min(minHlcTime, atom.hlcTime());
-            }
-        }
-        return minHlcTime;
     }
 
     private CompletableFuture<Void> writeToLog(ByteReader input, boolean usesReserve) {
@@ -291,9 +274,9 @@ final class RowImporter implements WriteCallback {
         for (int count = 0; count < MAX_WRITES_PER_SLICE && (refusedWrite != null || input.hasRemaining()); count++) {
             Mutation mutation = refusedWrite != null ? refusedWrite : readMutation(input);
             recordKey(mutation.key());
-            guard.recordAtoms(
-                    scope.findRangeIndex(mutation.key(), context.rangeCount()),
-                    findMinHlcTime(mutation.rows(), 0, mutation.rows().length));
+            var times = new ImportedTimes(/* areAtomsParsed= */ true);
+            times.addRows(mutation.rows(), 0, mutation.rows().length);
+            guard.recordAtoms(scope.findRangeIndex(mutation.key(), context.rangeCount()), times);
             WriteAdmission admission = usesReserve
                     ? context.storage().writeUrgently(mutation, this)
                     : context.storage().write(mutation, this);

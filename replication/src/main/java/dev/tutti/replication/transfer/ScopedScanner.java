@@ -42,6 +42,7 @@ final class ScopedScanner implements AutoCloseable {
     private boolean isExhausted;
     private long partitionHash;
     private long minHlcTime;
+    private HlcIntervals skippedTimes = HlcIntervals.EMPTY;
 
     ScopedScanner(TransferContext context, TransferScope scope) {
         this(context, scope, context.transferStore().openScanner(scope.toScanRequest()));
@@ -162,7 +163,9 @@ final class ScopedScanner implements AutoCloseable {
         isFirstRow = true;
         beginRows();
         partitionHash = Bytes.computeHash(key.bytes()) + key.tableId();
-        minHlcTime = scope.minHlcTimes()[scope.findRangeIndex(key, rangeCount)];
+        int rangeIndex = scope.findRangeIndex(key, rangeCount);
+        minHlcTime = scope.minHlcTimes()[rangeIndex];
+        skippedTimes = scope.getSkippedTimes(rangeIndex);
     }
 
     /** The selected atoms of the scanner's partition, up to the next pause between rows. */
@@ -210,7 +213,7 @@ final class ScopedScanner implements AutoCloseable {
         }
 
         private boolean selectAtoms(RowCursor storedRow) {
-            RowCursor selected = minHlcTime == lowestMinHlcTime && scope.garbage() == null
+            RowCursor selected = minHlcTime == lowestMinHlcTime && scope.garbage() == null && skippedTimes.isEmpty()
                     ? storedRow
                     : filter.filterRow(storedRow, atomFilter);
             row = selected == null ? row : selected;
@@ -229,7 +232,9 @@ final class ScopedScanner implements AutoCloseable {
 
     private boolean isSelected(AtomCursor atom) {
         TransferScope.Garbage garbage = scope.garbage();
-        return atom.hlcTime() > minHlcTime && (garbage == null || !isGarbage(atom, garbage));
+        return atom.hlcTime() > minHlcTime
+                && !skippedTimes.contains(atom.hlcTime())
+                && (garbage == null || !isGarbage(atom, garbage));
     }
 
     private static boolean isGarbage(AtomCursor atom, TransferScope.Garbage garbage) {

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  *     an atom that a later one has overwritten would escape.
  * @param partition if not null, the only partition that is selected
  * @param garbage if not null, what to leave out because compaction may have removed it from only one end
+ * @param skippedTimes if not null, per index of ranges: the HLC times that are not selected, because the receiver has
+ *     every atom of the source with those times
  */
 public record TransferScope(
         Purpose purpose,
@@ -25,7 +27,18 @@ public record TransferScope(
         int[] ranges,
         @JsonProperty("minStamps") long[] minHlcTimes,
         @Nullable PartitionKey partition,
-        @Nullable Garbage garbage) {
+        @Nullable Garbage garbage,
+        @Nullable List<HlcIntervals> skippedTimes) {
+    public TransferScope(
+            Purpose purpose,
+            List<Integer> tableIds,
+            int[] ranges,
+            long[] minHlcTimes,
+            @Nullable PartitionKey partition,
+            @Nullable Garbage garbage) {
+        this(purpose, tableIds, ranges, minHlcTimes, partition, garbage, null);
+    }
+
     /**
      * The dead atoms whose HLC time, timestamp and expiry are at or below horizonMicros, and dropped columns.
      *
@@ -42,7 +55,20 @@ public record TransferScope(
             List<Integer> droppedColumnIds) {}
 
     public TransferScope withMinHlcTimes(long[] newMinHlcTimes) {
-        return new TransferScope(purpose, tableIds, ranges, newMinHlcTimes, partition, garbage);
+        return new TransferScope(purpose, tableIds, ranges, newMinHlcTimes, partition, garbage, skippedTimes);
+    }
+
+    public TransferScope withSkippedTimes(@Nullable List<HlcIntervals> newSkippedTimes) {
+        return new TransferScope(purpose, tableIds, ranges, minHlcTimes, partition, garbage, newSkippedTimes);
+    }
+
+    /** @param index an index of ranges */
+    public HlcIntervals getSkippedTimes(int index) {
+        return skippedTimes == null ? HlcIntervals.EMPTY : skippedTimes.get(index);
+    }
+
+    private boolean isSkipped(int range, long minHlcTime, long maxHlcTime) {
+        return getSkippedTimes(Arrays.binarySearch(ranges, range)).covers(minHlcTime, maxHlcTime);
     }
 
     /** Returns a request that selects at least the atoms of this scope. */
@@ -57,7 +83,11 @@ public record TransferScope(
                 firstKey == null ? null : new PartitionKey(firstKey.tableId(), firstKey.token(), Bytes.EMPTY);
         // HLC times are positive, and without a bound storage does not parse the atoms.
         return new ScanRequest(
-                tableIds, getRangeSet(), lowestMinHlcTime > 0 ? lowestMinHlcTime : ScanRequest.ALL_HLC_TIMES, afterKey);
+                tableIds,
+                getRangeSet(),
+                lowestMinHlcTime > 0 ? lowestMinHlcTime : ScanRequest.ALL_HLC_TIMES,
+                afterKey,
+                skippedTimes == null ? null : this::isSkipped);
     }
 
     /** Returns the index in ranges of the range of key, which must be among them. */
@@ -73,6 +103,7 @@ public record TransferScope(
     boolean selectsAllAtoms() {
         return partition == null
                 && garbage == null
+                && skippedTimes == null
                 && Arrays.stream(minHlcTimes).allMatch(hlcTime -> hlcTime <= 0);
     }
 

@@ -339,6 +339,11 @@ public final class LsmEngine implements StorageEngine {
     }
 
     @Override
+    public long getMaxRangeHlcTime(int range) {
+        return hasUnreadableFiles() ? Long.MAX_VALUE : maxHlcTimes.getMaxHlcTime(range);
+    }
+
+    @Override
     public void read(ReadCommand command, ReadCallback callback) {
         reads.read(command, callback);
     }

@@ -27,6 +27,7 @@ final class MaxHlcTimeTable {
 
     private final long[] entries;
     private final long[] floorsByRange;
+    private long maxWrittenHlcTime;
 
     /** Never read. It keeps the compiler from removing the loads of {@link #prefetch}. */
     long prefetchSink;
@@ -41,6 +42,7 @@ final class MaxHlcTimeTable {
     /** Call this in the task that makes the write visible. */
     void recordWrite(PartitionKey key, long maxHlcTime) {
         long hash = computeHash(key);
+        maxWrittenHlcTime = Math.max(maxWrittenHlcTime, maxHlcTime);
         long time = Math.ceilDiv(Math.clamp(maxHlcTime, 0, MAX_HLC_TIME), 1L << TIME_UNIT_BITS);
         int index = findEntry(hash);
         entries[index] = Math.max(entries[index], (time << FINGERPRINT_BITS) | getFingerprint(hash));
@@ -59,6 +61,11 @@ final class MaxHlcTimeTable {
     long getMaxHlcTime(PartitionKey key) {
         long writtenHlcTime = entries[findEntry(computeHash(key))] >> FINGERPRINT_BITS << TIME_UNIT_BITS;
         return Math.max(writtenHlcTime, floorsByRange[Tokens.getRange(key.token(), floorsByRange.length)]);
+    }
+
+    /** Returns a bound for all partitions of range. */
+    long getMaxHlcTime(int range) {
+        return Math.max(maxWrittenHlcTime, floorsByRange[range]);
     }
 
     /** Loads the buckets of keys in parallel. The array's header makes a bucket span two cache lines. */

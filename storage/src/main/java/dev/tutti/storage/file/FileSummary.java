@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * What a sorted file holds.
  *
  * @param rangeBits the ranges that have rows, as {@link java.util.BitSet#toByteArray}
+ * @param minHlcTime no atom has a lower HLC time; 0 in files from before it was recorded
  * @param tables in ascending order of id
  * @param maxBlockBytes the uncompressed size of the largest data block; 0 in files of format version 1
  * @param filtersRows whether the filters hold the row hashes of {@link FilterHashes}
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record FileSummary(
         byte[] rangeBits,
         @JsonProperty("maxStamp") long maxHlcTime,
+        long minHlcTime,
         List<TableSummary> tables,
         int maxBlockBytes,
         boolean filtersRows,

@@ -27,6 +27,7 @@ final class FileSummaryBuilder {
     private final BitSet mortalRanges = new BitSet();
     private int tableId = NO_TABLE;
     private int range;
+    private long minHlcTime = Long.MAX_VALUE;
     private long firstToken;
     private long lastToken;
     private long partitionCount;
@@ -72,6 +73,7 @@ final class FileSummaryBuilder {
         int mortalAtomBytes = 0;
         for (AtomCursor atom = new AtomCursor().reset(row); atom.next(); ) {
             maxHlcTime = Math.max(maxHlcTime, atom.hlcTime());
+            minHlcTime = Math.min(minHlcTime, atom.hlcTime());
             minTimestamp = Math.min(minTimestamp, atom.timestamp());
             maxTimestamp = Math.max(maxTimestamp, atom.timestamp());
             long purgeTime = PurgeTime.compute(atom);
@@ -113,6 +115,7 @@ final class FileSummaryBuilder {
         return new FileSummary(
                 ranges.toByteArray(),
                 maxHlcTime,
+                minHlcTime,
                 tables,
                 maxBlockBytes,
                 options.filtersRows(),

@@ -38,8 +38,11 @@ public final class LayerScan implements PartitionIterator {
             FileSet.Piece piece = pieces.get(nextIndex++);
             LiveFile source = piece.source();
             if (source.overlaps(selection, piece.span())) {
-                scan = new FileScan(
-                        source, selection.restrict(piece.span(), source.getRanges()), reader, cachesIndexes);
+                FileSummary summary = source.file().getSummary();
+                KeySelection fileSelection = selection
+                        .restrict(piece.span(), source.getRanges())
+                        .restrictToHlcTimes(summary.minHlcTime(), summary.maxHlcTime());
+                scan = new FileScan(source, fileSelection, reader, cachesIndexes);
                 key = scan.nextPartition();
             }
         }

@@ -19,6 +19,7 @@ public final class KeySelection {
     private final long minHlcTimeExclusive;
     private final PartitionKey afterKey;
     private final KeySpan span;
+    private final ScanRequest.@Nullable IgnoredTimes ignoredTimes;
 
     public KeySelection(ScanRequest request, int rangeCount) {
         this(
@@ -27,7 +28,8 @@ public final class KeySelection {
                 rangeCount,
                 request.minHlcTimeExclusive(),
                 request.afterKey() == null ? BEFORE_ALL : request.afterKey(),
-                KeySpan.ALL);
+                KeySpan.ALL,
+                request.ignoredTimes());
     }
 
     private KeySelection(
@@ -36,7 +38,9 @@ public final class KeySelection {
             int rangeCount,
             long minHlcTimeExclusive,
             PartitionKey afterKey,
-            KeySpan span) {
+            KeySpan span,
+            ScanRequest.@Nullable IgnoredTimes ignoredTimes) {
+        this.ignoredTimes = ignoredTimes;
         this.tableIds = tableIds;
         this.ranges = ranges;
         this.rangeCount = rangeCount;
@@ -58,7 +62,13 @@ public final class KeySelection {
     /** Selects the partitions above afterKey in its table and in ranges, which must not be modified. */
     public static KeySelection selectRangesAfter(PartitionKey afterKey, BitSet ranges, int rangeCount) {
         return new KeySelection(
-                new int[] {afterKey.tableId()}, ranges, rangeCount, ScanRequest.ALL_HLC_TIMES, afterKey, KeySpan.ALL);
+                new int[] {afterKey.tableId()},
+                ranges,
+                rangeCount,
+                ScanRequest.ALL_HLC_TIMES,
+                afterKey,
+                KeySpan.ALL,
+                null);
     }
 
     /** Selects every atom of the tables, or of all tables if tableIds is null. */
@@ -72,12 +82,30 @@ public final class KeySelection {
         var commonRanges = (BitSet) ranges.clone();
         commonRanges.and(otherRanges);
         return new KeySelection(
-                tableIds, commonRanges, rangeCount, minHlcTimeExclusive, afterKey, span.intersect(otherSpan));
+                tableIds,
+                commonRanges,
+                rangeCount,
+                minHlcTimeExclusive,
+                afterKey,
+                span.intersect(otherSpan),
+                ignoredTimes);
+    }
+
+    /** Returns this selection without the ranges that ignore all HLC times from minHlcTime to maxHlcTime. */
+    public KeySelection restrictToHlcTimes(long minHlcTime, long maxHlcTime) {
+        if (ignoredTimes == null) {
+            return this;
+        }
+        var neededRanges = new BitSet();
+        for (int range = ranges.nextSetBit(0); range >= 0; range = ranges.nextSetBit(range + 1)) {
+            neededRanges.set(range, !ignoredTimes.covers(range, minHlcTime, maxHlcTime));
+        }
+        return restrict(span, neededRanges);
     }
 
     /** Returns the part of this selection above includedKey. */
     public KeySelection selectAfter(PartitionKey includedKey) {
-        return new KeySelection(tableIds, ranges, rangeCount, minHlcTimeExclusive, includedKey, span);
+        return new KeySelection(tableIds, ranges, rangeCount, minHlcTimeExclusive, includedKey, span, ignoredTimes);
     }
 
     /** Returns whether the selection may include a partition of otherSpan. */

@@ -12,7 +12,9 @@ import dev.tutti.replication.convergence.state.ReplicaState;
 import dev.tutti.replication.convergence.state.ReplicaTable;
 import dev.tutti.replication.convergence.state.StateStore;
 import dev.tutti.replication.transfer.DeferredDiscard;
+import dev.tutti.replication.transfer.HlcIntervals;
 import dev.tutti.replication.transfer.ImportGuard;
+import dev.tutti.replication.transfer.ImportedTimes;
 import dev.tutti.replication.transfer.Purpose;
 import dev.tutti.replication.transfer.RowBatch;
 import dev.tutti.replication.transfer.TransferException;
@@ -101,7 +103,16 @@ public final class Pull {
                 collect(links, link -> isAudit ? ReplicaLink.NO_TOKEN : link.getPulledImportToken()),
                 collect(links, link -> advancesLinks ? link.replica.getMaxSourceWatermark() : Long.MAX_VALUE),
                 advancesLinks ? computeMinShippedBytes(scope) : TransferSource.NO_SHIPPING,
-                /* acceptsEmptyPages= */ true);
+                /* acceptsEmptyPages= */ true,
+                advancesLinks ? collectEqualTimes() : null);
+    }
+
+    private PullProtocol.@Nullable EqualTimes collectEqualTimes() {
+        List<HlcIntervals> times =
+                links.stream().map(ReplicaLink::getEqualTimes).toList();
+        return !times.stream().allMatch(HlcIntervals::isEmpty)
+                ? new PullProtocol.EqualTimes(source.getLastIncarnation(), times)
+                : null;
     }
 
     /** Shipped files are not compared with local rows, so they pay only for a snapshot that is mostly missing here. */
@@ -185,7 +196,8 @@ public final class Pull {
     }
 
     private CompletableFuture<Void> receiveRows(PullResponse response) {
-        TransferScope scope = request.scope().withMinHlcTimes(response.minHlcTimes());
+        TransferScope scope =
+                request.scope().withMinHlcTimes(response.minHlcTimes()).withSkippedTimes(response.skippedTimes());
         var guard = new ImportGuard() {
             @Override
             public void checkImport(long sourcePosition) {
@@ -193,8 +205,8 @@ public final class Pull {
             }
 
             @Override
-            public void recordAtoms(int rangeIndex, long minHlcTime) {
-                links.get(rangeIndex).recordImportedAtoms(minHlcTime);
+            public void recordAtoms(int rangeIndex, ImportedTimes times) {
+                links.get(rangeIndex).recordImportedAtoms(times);
             }
         };
         RowBatch rows = response.rows();

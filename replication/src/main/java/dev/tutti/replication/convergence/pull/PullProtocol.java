@@ -8,6 +8,7 @@ import dev.tutti.replication.convergence.purge.PurgeRules;
 import dev.tutti.replication.convergence.state.ObservedLogPosition;
 import dev.tutti.replication.convergence.state.RangeReplica;
 import dev.tutti.replication.convergence.state.ReplicaTable;
+import dev.tutti.replication.transfer.HlcIntervals;
 import dev.tutti.replication.transfer.RowBatch;
 import dev.tutti.replication.transfer.TransferScope;
 import dev.tutti.replication.transfer.TransferSource.OpenedSession;
@@ -35,12 +36,17 @@ final class PullProtocol {
             long[] importTokens,
             long[] maxWatermarks,
             long minShippedBytes,
-            boolean acceptsEmptyPages) {}
+            boolean acceptsEmptyPages,
+            @Nullable EqualTimes equalTimes) {}
+
+    /** @param times the HLC times at which the receiver has every write that sourceIncarnation has admitted */
+    record EqualTimes(long sourceIncarnation, List<HlcIntervals> times) {}
 
     /**
      * The source's state at the moment of its scan. Exactly one of session and rows is set.
      *
      * @param hlcTime the source had closed this HLC time, and totals count its writes up to it
+     * @param skippedTimes the part of the request's equalTimes that the scan leaves out, or null if there is none
      * @param position the source's durable position after it read rows
      * @param restartToken see {@link dev.tutti.replication.convergence.state.RestartTracker}
      * @param ageNanos the time since the source started or began to rebuild the first range
@@ -50,6 +56,7 @@ final class PullProtocol {
     record PullResponse(
             @JsonProperty("stamp") long hlcTime,
             @JsonProperty("minStamps") long[] minHlcTimes,
+            @Nullable List<HlcIntervals> skippedTimes,
             int[] flags,
             long[] totals,
             @JsonProperty("completeStamps") long[] completeHlcTimes,

@@ -18,6 +18,7 @@ import dev.tutti.replication.convergence.state.RangeReplica;
 import dev.tutti.replication.convergence.state.ReplicaLink;
 import dev.tutti.replication.convergence.state.ReplicaLinks;
 import dev.tutti.replication.convergence.state.ReplicaTable;
+import dev.tutti.replication.transfer.HlcIntervals;
 import dev.tutti.replication.transfer.Purpose;
 import dev.tutti.replication.transfer.RowBatch;
 import dev.tutti.replication.transfer.TransferException;
@@ -131,11 +132,13 @@ public final class PullResponder {
             scope = request.scope()
                     .withMinHlcTimes(IntStream.range(0, links.size())
                             .mapToLong(this::chooseMinHlcTime)
-                            .toArray());
+                            .toArray())
+                    .withSkippedTimes(chooseSkippedTimes());
             long hlcTime = shard.closedTimestampPublisher().chooseCommonHlcTime(request.closedTimestamp());
             state = new PullResponse(
                     hlcTime,
                     scope.minHlcTimes(),
+                    scope.skippedTimes(),
                     links.stream()
                             .mapToInt(link -> shard.eligibility().getSourceFlags(link.replica))
                             .toArray(),
@@ -167,6 +170,30 @@ public final class PullResponder {
             return Math.max(minHlcTime, Math.min(request.syncedHlcTimes()[index], unchangedHlcTime));
         }
 
+        /** Equal totals say nothing about the atoms that the total does not count. */
+        private @Nullable List<HlcIntervals> chooseSkippedTimes() {
+            PullProtocol.EqualTimes equalTimes = request.equalTimes();
+            return equalTimes == null || equalTimes.sourceIncarnation() != table.getIncarnation()
+                    ? null
+                    : IntStream.range(0, links.size())
+                            .mapToObj(index -> equalTimes.times().get(index).intersect(getCountedTimes(index)))
+                            .toList();
+        }
+
+        private HlcIntervals getCountedTimes(int index) {
+            return links.get(index).replica.total.getCountedTimes();
+        }
+
+        /** An atom that is imported during the scan can supersede a selected one, so the scan must not skip it. */
+        private void checkSkippedTimes() {
+            for (int index = 0; scope.skippedTimes() != null && index < links.size(); index++) {
+                if (!getCountedTimes(index).containsAll(scope.getSkippedTimes(index))) {
+                    throw new TransferException("range=" + scope.ranges()[index]
+                            + " has imported atoms at an HLC time that the scan skips");
+                }
+            }
+        }
+
         private long chooseImportToken(int index) {
             ReplicaLink link = links.get(index);
             return coversKeyspace(scope) ? link.issueImportToken(request.importTokens()[index]) : link.getImportToken();
@@ -190,6 +217,7 @@ public final class PullResponder {
             if (letsPeerCatchUp) {
                 links.getFirst().peer.recordCatchUpProgress(context.getNowNanos());
             }
+            checkSkippedTimes();
             return isValid();
         }
 
@@ -256,6 +284,7 @@ public final class PullResponder {
             return new PullResponse(
                     state.hlcTime(),
                     state.minHlcTimes(),
+                    state.skippedTimes(),
                     state.flags(),
                     state.totals(),
                     state.completeHlcTimes(),

@@ -11,13 +11,14 @@ import dev.tutti.replication.convergence.state.RangeReplica;
 import dev.tutti.replication.convergence.state.ReplicaLink;
 import dev.tutti.replication.convergence.state.ReplicaQueue;
 import dev.tutti.replication.convergence.state.ReplicaState.Phase;
+import dev.tutti.replication.convergence.state.ReplicaState.Step;
 import dev.tutti.replication.convergence.state.ReplicaTable;
 import dev.tutti.replication.convergence.state.SourceFlags;
+import dev.tutti.replication.convergence.state.TotalSamples;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -106,9 +107,11 @@ final class Round {
         }
         var undecidedGroups = new ArrayList<Integer>();
         for (int group = 0; group < response.groupSums().length; group++) {
-            if (isGroupEqual(group)) {
-                streamRows(group).forEach(this::recordSync);
-            } else if (streamRows(group).anyMatch(row -> getComparableLink(row) != null)) {
+            long[] expectedTotals = findExpectedTotals(group);
+            if (expectedTotals != null && Arrays.stream(expectedTotals).sum() == response.groupSums()[group]) {
+                compareGroup(group, expectedTotals);
+            } else if (streamRows(group)
+                    .anyMatch(row -> getComparableLink(row) != null || getSampledLink(row) != null)) {
                 undecidedGroups.add(group);
             }
         }
@@ -167,25 +170,47 @@ final class Round {
                 : null;
     }
 
+    /** Returns the row's link if it waits long for a pull, which its {@link TotalSamples} can shorten. */
+    private @Nullable ReplicaLink getSampledLink(int row) {
+        ReplicaLink link = links[row];
+        long hlcTime = response.hlcTime();
+        return link != null
+                        && link.needsPull()
+                        && link.isCurrent()
+                        && (link.getSamples() != null
+                                || hlcTime - link.getProgressHlcTime()
+                                        > context.settings().getStallThresholdMicros())
+                        // A discard drops writes that the total counts.
+                        && link.replica.getStep() == Step.ROUNDS
+                        && hlcTime >= link.replica.getDiscardBound()
+                        && link.replica.total.canCompareFrom(hlcTime)
+                ? link
+                : null;
+    }
+
     private IntStream streamRows(int group) {
         return IntStream.range(
                 group * RoundProtocol.GROUP_SIZE, Math.min((group + 1) * RoundProtocol.GROUP_SIZE, links.length));
     }
 
-    private boolean isGroupEqual(int group) {
-        long expectedSum = 0;
-        for (int row : streamRows(group).toArray()) {
-            ReplicaLink link = getComparableLink(row);
-            if (link == null) {
-                return false;
+    /** Returns the peer's totals if both sides have admitted the same writes since the last round; null if any is unknown. */
+    private long @Nullable [] findExpectedTotals(int group) {
+        int[] rows = streamRows(group).toArray();
+        var totals = new long[rows.length];
+        for (int index = 0; index < rows.length; index++) {
+            ReplicaLink comparable = getComparableLink(rows[index]);
+            if (comparable != null) {
+                totals[index] = getExpectedTotal(comparable);
+                continue;
             }
-            expectedSum += getExpectedTotal(link);
+            ReplicaLink sampled = getSampledLink(rows[index]);
+            TotalSamples samples = sampled == null ? null : sampled.getSamples();
+            if (sampled == null || samples == null) {
+                return null;
+            }
+            totals[index] = sampled.replica.total.getValue(response.hlcTime()) + samples.getLastOffset();
         }
-        return expectedSum == response.groupSums()[group];
-    }
-
-    private void recordSync(int row) {
-        Objects.requireNonNull(links[row]).recordSync(response.hlcTime(), (int) report.flags()[row], generation);
+        return totals;
     }
 
     private CompletableFuture<Void> compareRanges(List<Integer> groups) {
@@ -217,10 +242,15 @@ final class Round {
             if (link != null) {
                 changedReplicas.add(link.replica);
                 if (areValid && peerTotals[index] == getExpectedTotal(link)) {
-                    recordSync(row);
+                    link.recordSync(response.hlcTime(), (int) report.flags()[row], generation);
+                    link.clearSamples();
                 } else {
                     link.requirePull();
                 }
+            }
+            ReplicaLink sampled = areValid ? getSampledLink(row) : null;
+            if (sampled != null) {
+                sampled.addSample(response.disk().incarnation(), response.hlcTime(), peerTotals[index]);
             }
         }
     }

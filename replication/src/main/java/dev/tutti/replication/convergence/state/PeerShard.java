@@ -188,6 +188,10 @@ public final class PeerShard {
         enforcedEpoch = newEnforcedEpoch;
     }
 
+    public long getLastIncarnation() {
+        return lastIncarnation;
+    }
+
     /** Returns how often the peer's {@link ReplicaTable#getIncarnation incarnation} differed from the one before. */
     public long getIncarnationChangeCount() {
         return incarnationChangeCount;

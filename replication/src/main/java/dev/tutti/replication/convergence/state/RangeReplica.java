@@ -19,6 +19,8 @@ import static dev.tutti.replication.convergence.state.ReplicaColumns.WATERMARK;
 import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.replication.convergence.state.ReplicaState.Phase;
 import dev.tutti.replication.convergence.state.ReplicaState.Step;
+import dev.tutti.replication.transfer.HlcIntervals;
+import dev.tutti.storage.TransferStore;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -579,6 +581,13 @@ public final class RangeReplica {
 
     // Write totals.
 
+    /** Resumes {@link RangeTotal#getCountedTimes} after atoms whose HLC times are known only to storage. */
+    public void startCountingIfStopped(TransferStore storage) {
+        if (total.getCountedTimes().isEmpty() && imports.isEmpty()) {
+            total.startCounting(storage.getMaxRangeHlcTime(range));
+        }
+    }
+
     /** Records that an admitted write did not become durable. */
     public void recordLostWrite(RandomGenerator random) {
         total.distrustWrites();
@@ -600,6 +609,7 @@ public final class RangeReplica {
     /** Makes every peer scan this copy again, from its own completeHlcTime. */
     private void invalidatePeerProgress(RandomGenerator random) {
         total.replaceSalt(random);
+        total.recordUncountedAtoms(HlcIntervals.EMPTY);
         links.forEach(link -> link.revokeImportTokens(keyspace.createImportToken(random)));
     }
 

@@ -1,5 +1,6 @@
 package dev.tutti.replication.convergence.state;
 
+import dev.tutti.replication.transfer.HlcIntervals;
 import java.util.random.RandomGenerator;
 
 /**
@@ -7,6 +8,8 @@ import java.util.random.RandomGenerator;
  * proves equal data. Confined to the shard's event loop.
  */
 public final class RangeTotal {
+    private static final int MAX_INTERVAL_COUNT = 16;
+
     private final WriteSums sums;
     private final int slot;
 
@@ -15,6 +18,9 @@ public final class RangeTotal {
 
     /** The copy may have lost writes that the sum counts up to this HLC time. */
     private long minTrustedHlcTime;
+
+    /** See {@link #getCountedTimes}. */
+    private HlcIntervals countedTimes = HlcIntervals.EMPTY;
 
     RangeTotal(WriteSums sums, int slot) {
         this.sums = sums;
@@ -30,6 +36,35 @@ public final class RangeTotal {
     /** Returns whether a pull up to HLC time lets rounds advance its link from there by comparing totals. */
     public boolean canCompareFrom(long hlcTime) {
         return hlcTime >= minTrustedHlcTime && sums.hasTotalAt(hlcTime);
+    }
+
+    /** Returns the part of times in which the copy has every write that the total counts. */
+    HlcIntervals selectTrustedTimes(HlcIntervals times) {
+        return times.intersect(HlcIntervals.of(minTrustedHlcTime, Long.MAX_VALUE));
+    }
+
+    /**
+     * Returns HLC times at which the total counts every atom of the copy. A peer whose total grew equally in such an
+     * interval lacks none of its atoms. Imports and the atoms of an earlier start or membership are not counted.
+     */
+    public HlcIntervals getCountedTimes() {
+        return countedTimes;
+    }
+
+    /**
+     * Counts the HLC times above all atoms so far. No import may be running.
+     *
+     * @param maxStoredHlcTime bounds the atoms that are visible in storage
+     */
+    void startCounting(long maxStoredHlcTime) {
+        countedTimes = HlcIntervals.of(Math.max(maxStoredHlcTime, sums.getLastWriteHlcTime(slot)), Long.MAX_VALUE);
+    }
+
+    /** Call this before atoms become visible that the total does not count. None of them has an HLC time in absentTimes. */
+    public void recordUncountedAtoms(HlcIntervals absentTimes) {
+        countedTimes = countedTimes
+                .intersect(absentTimes.roundInward(sums.getBucketMicros()))
+                .keepLatest(MAX_INTERVAL_COUNT);
     }
 
     /** Makes the total differ from what every peer expects, so that they pull. */

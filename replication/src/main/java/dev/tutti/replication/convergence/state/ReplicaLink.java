@@ -1,6 +1,8 @@
 package dev.tutti.replication.convergence.state;
 
 import dev.tutti.replication.convergence.Convergence;
+import dev.tutti.replication.transfer.HlcIntervals;
+import dev.tutti.replication.transfer.ImportedTimes;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,9 @@ public final class ReplicaLink {
 
     /** The peer's write total minus the local one, at syncedHlcTime. It stays the same while both admit the same. */
     private long totalOffset;
+
+    /** Null unless the link has waited long for a pull since a round last advanced it. */
+    private @Nullable TotalSamples samples;
 
     private long pulledImportToken = NO_TOKEN;
 
@@ -198,6 +203,31 @@ public final class ReplicaLink {
         return replica.total.getValue(hlcTime) + totalOffset;
     }
 
+    public @Nullable TotalSamples getSamples() {
+        return samples;
+    }
+
+    /** Records the total at hlcTime that the peer has reported under peerIncarnation. */
+    public void addSample(long peerIncarnation, long hlcTime, long peerTotal) {
+        long offset = peerTotal - replica.total.getValue(hlcTime);
+        if (samples == null || samples.peerIncarnation != peerIncarnation) {
+            samples = new TotalSamples(peerIncarnation, hlcTime, offset);
+        } else {
+            samples.addSample(hlcTime, offset);
+        }
+    }
+
+    public void clearSamples() {
+        samples = null;
+    }
+
+    /** Returns HLC times at which this replica has every write that the peer's last known incarnation has admitted. */
+    public HlcIntervals getEqualTimes() {
+        return samples == null || samples.peerIncarnation != peer.getLastIncarnation()
+                ? HlcIntervals.EMPTY
+                : replica.total.selectTrustedTimes(samples.getEqualTimes());
+    }
+
     /** Returns the last import token of the peer that a completed pull has brought. */
     public long getPulledImportToken() {
         return pulledImportToken;
@@ -300,11 +330,12 @@ public final class ReplicaLink {
         replaceOtherTokens(random);
     }
 
-    /** Call this during an import, before atoms whose least HLC time is minHlcTime are handed to storage. */
-    public void recordImportedAtoms(long minHlcTime) {
+    /** Call this during an import, before atoms with those times are handed to storage. */
+    public void recordImportedAtoms(ImportedTimes times) {
+        replica.total.recordUncountedAtoms(times.getAbsentTimes());
         for (ReplicaLink other : replica.getLinks()) {
             if (!other.equals(this)) {
-                other.importHistory.recordImport(minHlcTime);
+                other.importHistory.recordImport(times.getMinHlcTime());
             }
         }
     }

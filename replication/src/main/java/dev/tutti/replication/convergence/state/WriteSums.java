@@ -100,6 +100,10 @@ public final class WriteSums {
                 && hlcTime / bucketMicros <= lastClosedBucket;
     }
 
+    long getBucketMicros() {
+        return bucketMicros;
+    }
+
     long getTotal(int slot, long hlcTime) {
         long total = totals[slot];
         for (Bucket bucket : closedBuckets) {

@@ -12,13 +12,13 @@ import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.model.Atom;
 import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.simulator.workload.Client;
-import dev.tutti.testkit.junit.ExpectedFailure;
 import dev.tutti.testkit.simulation.SimulatedNetwork;
 import dev.tutti.testkit.simulation.SimulatedNetwork.Message;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -109,19 +109,31 @@ class CatchUpCostTest {
     }
 
     @Test
-    @ExpectedFailure("rows compared during the catch-up")
     void comparesRowsInProportionToTheBacklogUnderIngest() {
+        requireProportionalCatchUp(/* missedWriteIndexes= */ Set.of());
+    }
+
+    @Test
+    void comparesRowsInProportionToTheBacklogIfLaterWritesAreMissedToo() {
+        requireProportionalCatchUp(/* missedWriteIndexes= */ Set.of(5, 60, 120));
+    }
+
+    private void requireProportionalCatchUp(Set<Integer> missedWriteIndexes) {
         long backlogRowCount = createBacklog(20);
         long holdEndNanos =
                 scenario.simulation.getNowNanos() + Duration.ofSeconds(10).toNanos();
+        int firstKeyIndex = nextKeyIndex;
         network.setDropFilter(message -> message.getRpcMethod().equals("pull.open")
-                && message.sender().address().equals(returning.getAddress())
-                && scenario.simulation.getNowNanos() < holdEndNanos
-                && failRequest(message));
+                ? message.sender().address().equals(returning.getAddress())
+                        && scenario.simulation.getNowNanos() < holdEndNanos
+                        && failRequest(message)
+                : message.type() == MessageType.WRITE_REQUEST
+                        && message.target().address().equals(returning.getAddress())
+                        && missedWriteIndexes.contains(nextKeyIndex - firstKeyIndex));
         returning.start();
         scenario.simulation.runFor(Duration.ofSeconds(2));
 
-        // The pulls start late, as those of the last ranges do. All replicas receive the writes in that time.
+        // The pulls start late, as those of the last ranges do.
         var client = new Client(scenario.cluster, survivor, 0);
         while (!getStatus(returning).unreadyRanges().isEmpty()) {
             assertThat(Duration.ofNanos(scenario.simulation.getNowNanos() - holdEndNanos))
@@ -135,10 +147,11 @@ class CatchUpCostTest {
             });
         }
 
-        assertThat(getStatus(returning).counters().receivedRowCount()).isBetween(backlogRowCount, 2 * backlogRowCount);
+        long missedRowCount = backlogRowCount + (long) missedWriteIndexes.size() * ROWS_PER_WRITE;
+        assertThat(getStatus(returning).counters().receivedRowCount()).isBetween(missedRowCount, 2 * missedRowCount);
         assertThat(countComparedRows(id -> id.receiver().equals(returning.getAddress())))
                 .as("rows compared during the catch-up")
-                .isLessThanOrEqualTo(3 * backlogRowCount);
+                .isLessThanOrEqualTo(3 * missedRowCount);
     }
 
     /** Returns the number of rows that returning has missed. */
