@@ -24,6 +24,7 @@ import dev.tutti.cluster.log.EpochBroadcaster;
 import dev.tutti.cluster.log.EpochFetcher;
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.log.MetadataLease;
+import dev.tutti.cluster.log.OverrideGuard;
 import dev.tutti.cluster.marker.DiskMarker;
 import dev.tutti.cluster.marker.DiskMarkerVoter;
 import dev.tutti.cluster.metadata.AcceptedDataLoss;
@@ -68,6 +69,7 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
     private final EpochBroadcaster broadcaster;
     private final SchemaChangeCoordinator schemaChanges;
     private final MetadataLease lease;
+    private final OverrideGuard overrideGuard;
     private final Gossiper gossiper;
     private final SoleAcceptorGuard soleAcceptorGuard;
     private final Acceptor acceptor;
@@ -130,9 +132,11 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
                 soleAcceptorGuard,
                 startup.isNewDisk(),
                 settings.trustsTimedDiskProofs());
+        overrideGuard = new OverrideGuard(context, fetcher, marker);
+        overrideGuard.start(acceptor::hasCompleteVotes);
         isInMinority = soleAcceptorGuard.mayLackLaterEpoch();
         relocator = new Relocator(context, fetcher, proposer, startup.candidate(), settings.seeds());
-        schemaChanges = new SchemaChangeCoordinator(context, proposer, broadcaster, lease);
+        schemaChanges = new SchemaChangeCoordinator(context, proposer, fetcher, broadcaster, lease);
         reports = new ReportBatcher(context, proposer, fetcher);
         dataLosses = new DataLossRecorder(context, dataLossFile);
         removals = new RemovalGuard(context, proposer, dataLosses, localNode.diskId());
@@ -217,14 +221,24 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
      * @param acceptsDataLoss whether that also holds if the disk is known to lack a vote or an epoch
      */
     public CompletableFuture<Void> trustVotes(boolean acceptsDataLoss) {
-        return CompletableFuture.runAsync(
-                () -> {
-                    acceptor.trustVotes(acceptsDataLoss);
-                    if (acceptsDataLoss) {
-                        lease.trustHead();
-                    }
-                },
-                context.loop());
+        return Futures.callOn(context.loop(), () -> {
+            boolean wasComplete = acceptor.hasCompleteVotes();
+            acceptor.trustVotes(acceptsDataLoss);
+            if (acceptsDataLoss) {
+                lease.trustHead();
+                overrideGuard.endWait();
+            } else if (!wasComplete && acceptor.hasCompleteVotes()) {
+                overrideGuard.beginWait();
+            }
+            return acceptor.hasCompleteVotes()
+                    ? overrideGuard.notifyPeers().thenApply(_ -> null)
+                    : CompletableFuture.completedFuture(null);
+        });
+    }
+
+    /** See {@link OverrideGuard}. */
+    public boolean awaitsTrustedPeer() {
+        return overrideGuard.isWaiting();
     }
 
     /**
@@ -245,9 +259,9 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
         return context.rpc();
     }
 
-    /** Sets what tells the {@link MetadataLease} whether this node's disk hangs. Call it on the control loop. */
+    /** Sets what tells whether this node's disk hangs. Call it on the control loop. */
     public void setHungDiskSource(BooleanSupplier source) {
-        lease.setHungDiskSource(source);
+        context.log().setHungDiskSource(source);
     }
 
     /** See {@link RemovalGuard#setHeldRangeSource}. Call it on the control loop. */
@@ -351,13 +365,8 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
     }
 
     @Override
-    public DecidedEpoch getDecidedEpoch() {
-        return context.log().getDecidedEpoch();
-    }
-
-    @Override
-    public void addEquivalentEpochListener(Runnable listener) {
-        context.log().addEquivalentEpochListener(listener);
+    public ClusterService getPlanningView() {
+        return new PlanningView(this, context, fetcher);
     }
 
     @Override
@@ -426,17 +435,18 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
 
     @Override
     public boolean hasMetadataLease(long nowNanos) {
-        return lease.isValid(nowNanos);
+        return lease.isValid(nowNanos) && !overrideGuard.isWaiting();
     }
 
     @Override
     public CompletableFuture<Boolean> waitForMetadataLease() {
-        return Futures.callOn(context.loop(), lease::waitUntilValid);
+        return Futures.callOn(context.loop(), lease::waitUntilValid)
+                .thenApply(isValid -> isValid && !overrideGuard.isWaiting());
     }
 
     @Override
     public long getRefusedEpoch() {
-        return lease.getRefusedEpoch();
+        return overrideGuard.isWaiting() ? Long.MAX_VALUE : lease.getRefusedEpoch();
     }
 
     @Override
@@ -481,7 +491,12 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
 
     @Override
     public CompletableFuture<OverrideReport> recoverMetadata(boolean acceptsDataLoss) {
-        return Futures.callOn(context.loop(), () -> recovery.recoverMetadata(acceptsDataLoss));
+        return Futures.callOn(
+                context.loop(),
+                () -> recovery.recoverMetadata(acceptsDataLoss).thenApply(report -> {
+                    overrideGuard.endWait();
+                    return report;
+                }));
     }
 
     @Override

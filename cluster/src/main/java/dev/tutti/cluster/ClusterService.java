@@ -13,6 +13,12 @@ import java.util.function.Consumer;
  * the control loop, so callers on other loops must hop back.
  */
 public interface ClusterService extends MetadataView {
+    /**
+     * Returns this service as coordinators use it. Its metadata is decided and has the routes of the durable epoch, but may
+     * not be durable yet: if only batch retentions differ, or while the disk hangs. No replica or acceptor may act by it.
+     */
+    ClusterService getPlanningView();
+
     Liveness getLiveness();
 
     TimeService getTimeService();

@@ -9,14 +9,8 @@ import java.util.function.Consumer;
  * complete on the control loop, so callers on other loops must hop back.
  */
 public interface MetadataView {
-    /** Returns the latest epoch that is durable on this node. */
+    /** Returns the latest epoch that is durable on this node, except in {@link ClusterService#getPlanningView}. */
     ClusterMetadata getMetadata();
-
-    /** Returns an epoch that is at least that of {@link #getMetadata}, and does not wait for this node's disk. */
-    DecidedEpoch getDecidedEpoch();
-
-    /** Adds a listener for the changes of {@link #getDecidedEpoch} that leave its unchangedSinceEpoch as it is. */
-    void addEquivalentEpochListener(Runnable listener);
 
     int getLocalNodeId();
 

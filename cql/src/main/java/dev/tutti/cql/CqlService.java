@@ -20,7 +20,14 @@ public interface CqlService {
             Authenticator authenticator,
             RequestObserver observer) {
         return new NodeCqlService(
-                settings, cluster, shardLoops, dataServices, tableSizes, traces, authenticator, observer);
+                settings,
+                cluster.getPlanningView(),
+                shardLoops,
+                dataServices,
+                tableSizes,
+                traces,
+                authenticator,
+                observer);
     }
 
     /**

@@ -2,7 +2,6 @@ package dev.tutti.cql;
 
 import dev.tutti.cluster.ClusterService;
 import dev.tutti.cluster.ClusterSettings;
-import dev.tutti.cluster.DecidedEpoch;
 import dev.tutti.cluster.EpochConfirmation;
 import dev.tutti.cluster.Liveness;
 import dev.tutti.cluster.MembershipStatus;
@@ -73,12 +72,9 @@ final class InMemoryCluster implements ClusterService, Liveness, SchemaChangeSer
     }
 
     @Override
-    public DecidedEpoch getDecidedEpoch() {
-        return new DecidedEpoch(metadata, metadata.getEpoch());
+    public ClusterService getPlanningView() {
+        return this;
     }
-
-    @Override
-    public void addEquivalentEpochListener(Runnable listener) {}
 
     @Override
     public Liveness getLiveness() {
@@ -131,7 +127,7 @@ final class InMemoryCluster implements ClusterService, Liveness, SchemaChangeSer
     public CompletableFuture<SchemaChangeOutcome> execute(SchemaStatement statement) {
         return propose(statement.change()).handle((decided, failure) -> {
             if (!(failure instanceof ChangeFailedException rejection)) {
-                return new SchemaChangeOutcome.Applied(decided, List.of());
+                return new SchemaChangeOutcome.Applied(List.of());
             }
             return rejection.getReason() == statement.ignoredReason()
                     ? new SchemaChangeOutcome.Unchanged(List.of())

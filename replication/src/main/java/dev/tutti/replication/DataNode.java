@@ -16,6 +16,8 @@ import dev.tutti.replication.convergence.recovery.DiskMarkerChecks;
 import dev.tutti.replication.convergence.recovery.NodeDisk;
 import dev.tutti.replication.handover.Handover;
 import dev.tutti.replication.handover.HandoverReceiver;
+import dev.tutti.replication.relay.LinkMonitor;
+import dev.tutti.replication.relay.RelayTable;
 import dev.tutti.replication.request.DataService;
 import dev.tutti.replication.request.RequestStatistics;
 import dev.tutti.replication.request.batch.BatchReplayer;
@@ -199,13 +201,22 @@ public final class DataNode {
             NodeEnvironment environment, NodeSettings settings, Rpc controlRpc, ClusterMember cluster, NodeDisk disk) {
         EventLoop controlLoop = environment.control().eventLoop();
         var suspicions = new NodeSuspicions();
+        var relays = new RelayTable();
         var controller = new BackgroundController(
                 controlLoop.getClock().getMonotonicNanos(), environment.shards().size());
         List<PacedScheduler> schedulers = createSchedulers(environment, controller);
         BiFunction<Integer, StorageEngine, CompletableFuture<DataShard>> startShard = (index, engine) -> Futures.callOn(
                         environment.shards().get(index).eventLoop(),
                         () -> DataShard.start(
-                                environment, index, settings, cluster, schedulers.get(index), engine, disk, suspicions))
+                                environment,
+                                index,
+                                settings,
+                                cluster,
+                                schedulers.get(index),
+                                engine,
+                                disk,
+                                suspicions,
+                                relays))
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
                         disk.abortStart(failure);
@@ -215,7 +226,19 @@ public final class DataNode {
                 .thenCompose(engines -> Futures.collect(IntStream.range(0, engines.size())
                         .mapToObj(index -> startShard.apply(index, engines.get(index)))
                         .toList()))
-                .thenApplyAsync(shards -> new DataNode(environment, controlRpc, cluster, shards), controlLoop);
+                .thenApplyAsync(
+                        shards -> {
+                            new LinkMonitor(
+                                            controlLoop,
+                                            controlRpc,
+                                            cluster,
+                                            relays,
+                                            suspicions::isSuspected,
+                                            settings.cluster().probeInterval())
+                                    .start();
+                            return new DataNode(environment, controlRpc, cluster, shards);
+                        },
+                        controlLoop);
     }
 
     public ClusterService getCluster() {

@@ -13,6 +13,8 @@ import dev.tutti.replication.convergence.recovery.NodeDisk;
 import dev.tutti.replication.convergence.recovery.ReplicaEligibility;
 import dev.tutti.replication.handover.RollbackHandover;
 import dev.tutti.replication.hints.HintService;
+import dev.tutti.replication.relay.RelayTable;
+import dev.tutti.replication.relay.RelayingTransport;
 import dev.tutti.replication.replica.Replica;
 import dev.tutti.replication.replica.ReplicaServer;
 import dev.tutti.replication.request.batch.BatchCoordinator;
@@ -44,10 +46,12 @@ record DataShard(ShardContext context, Replica replica, Coordinator coordinator,
             PacedScheduler scheduler,
             StorageEngine storage,
             NodeDisk disk,
-            NodeSuspicions suspicions) {
+            NodeSuspicions suspicions,
+            RelayTable relays) {
         NodeEnvironment.Loop shardLoop = environment.shards().get(index);
         EventLoop loop = shardLoop.eventLoop();
-        var rpc = new Rpc(loop, shardLoop.transport());
+        var transport = new RelayingTransport(shardLoop.transport(), relays);
+        var rpc = new Rpc(loop, transport);
         var metadata = new ShardMetadata(loop, cluster);
         var convergence = new Convergence(
                 settings.convergence(),
@@ -66,8 +70,8 @@ record DataShard(ShardContext context, Replica replica, Coordinator coordinator,
                 environment.control().eventLoop(),
                 environment.pendingSyncNanos(),
                 settings.request().timeout());
-        var context = new ShardContext(
-                loop, shardLoop.transport(), rpc, cluster, metadata, scheduler, storage, convergence, diskHealth);
+        var context =
+                new ShardContext(loop, transport, rpc, cluster, metadata, scheduler, storage, convergence, diskHealth);
         return convergence.start().thenApply(_ -> serve(context, environment, settings, suspicions));
     }
 
@@ -130,6 +134,7 @@ record DataShard(ShardContext context, Replica replica, Coordinator coordinator,
                 settings.request(),
                 maxClockOffsetMicros);
         var transactions = new TransactionCoordinator(
+                context,
                 coordinator.context(),
                 coordinator.writes(),
                 coordinator.reads(),

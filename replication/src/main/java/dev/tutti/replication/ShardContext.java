@@ -25,6 +25,14 @@ public record ShardContext(
         Convergence convergence,
         DiskHealth diskHealth) {
 
+    /** Returns the services of the shard's coordinator; see {@link ClusterService#getPlanningView}. */
+    public ShardContext createPlanningContext() {
+        ClusterService view = cluster.getPlanningView();
+        var planningMetadata = new ShardMetadata(loop, view, metadata);
+        return new ShardContext(
+                loop, transport, rpc, view, planningMetadata, scheduler, engine, convergence, diskHealth);
+    }
+
     public PartitionStore storage() {
         return engine;
     }

@@ -84,6 +84,7 @@ public record EpochApplicationWaiter(MemberContext context, EpochBroadcaster bro
                     context.loop()
                             .requireSuccess(
                                     inquiry.askMembers(listMembers(lacksEpoch), broadcaster.computeDeadlineNanos()));
+                    inquiry.askThroughOtherMembers(unresponsive);
                     return context.loop().delay(context.toNanos(POLL_INTERVALS)).thenApply(_ -> true);
                 })
                 .thenApply(_ -> listAddresses(listMembers(isUnresponsive)));
@@ -127,6 +128,7 @@ public record EpochApplicationWaiter(MemberContext context, EpochBroadcaster bro
     private final class Inquiry {
         private final long epoch;
         private final Set<Integer> askedIds = new HashSet<>();
+        private final Set<Integer> indirectlyAskedIds = new HashSet<>();
         private final Set<Integer> answeredIds = new HashSet<>();
 
         Inquiry(long epoch) {
@@ -146,6 +148,22 @@ public record EpochApplicationWaiter(MemberContext context, EpochBroadcaster bro
                             .askMember(nodeId, epoch, deadlineNanos)
                             .thenAccept(isAnswered -> recordResult(nodeId, isAnswered)))
                     .toList());
+        }
+
+        /** Only this node's links to members may be broken. Skips those whose answer is outstanding. */
+        void askThroughOtherMembers(List<NodeInfo> members) {
+            List<NodeInfo> holders = listMembers(
+                    nodeId -> nodeId != context.localNodeId() && broadcaster.hasAppliedEpoch(nodeId, epoch));
+            for (NodeInfo member : members) {
+                if (!holders.isEmpty() && indirectlyAskedIds.add(member.id())) {
+                    NodeInfo relay = holders.get(context.loop().getRandom().nextInt(holders.size()));
+                    context.loop()
+                            .requireSuccess(broadcaster
+                                    .announceToGroup(
+                                            epoch, List.of(relay.id(), member.id()), broadcaster.computeDeadlineNanos())
+                                    .thenRun(() -> indirectlyAskedIds.remove(member.id())));
+                }
+            }
         }
 
         private void recordResult(int nodeId, boolean isAnswered) {

@@ -45,7 +45,7 @@ public final class EpochBroadcaster {
 
     /**
      * @param nodeIds the nodes that hold the epoch durably
-     * @param isRefusing the node does not, but refuses statements while its schema or roles are older
+     * @param isRefusing the node does not, but plans no statement by an older schema or older roles
      */
     record EpochApplication(List<Integer> nodeIds, boolean isRefusing) {}
 
@@ -72,11 +72,18 @@ public final class EpochBroadcaster {
 
     private CompletableFuture<EpochApplication> handleAnnouncement(String senderAddress, Announcement request) {
         long deadlineNanos = context.getNowNanos() + request.timeoutNanos();
-        CompletableFuture<EpochApplication> answer = fetcher.fetchEpoch(request.epoch(), senderAddress)
-                .thenCompose(_ -> announceToGroups(request.epoch(), request.subtreeIds(), deadlineNanos))
+        // Every change would otherwise wait out its timeout for a node whose disk hangs, and so would the node's
+        // subtree.
+        CompletableFuture<?> fetch = context.log().isDiskHung() && !request.acceptsRefusal()
+                ? fetcher.fetchPlanningEpoch(request.epoch(), senderAddress)
+                : fetcher.fetchEpoch(request.epoch(), senderAddress);
+        CompletableFuture<EpochApplication> answer = fetch.thenCompose(
+                        _ -> announceToGroups(request.epoch(), request.subtreeIds(), deadlineNanos))
                 .thenApply(nodeIds -> new EpochApplication(
-                        Stream.concat(Stream.of(context.localNodeId()), nodeIds.stream())
-                                .toList(),
+                        context.getMetadata().getEpoch() < request.epoch()
+                                ? nodeIds
+                                : Stream.concat(Stream.of(context.localNodeId()), nodeIds.stream())
+                                        .toList(),
                         false));
         if (request.acceptsRefusal()) {
             answerOnceRefusing(request.epoch(), answer);
@@ -213,7 +220,7 @@ public final class EpochBroadcaster {
     }
 
     /** Hands the group to its first live node, or to the next if that one fails early. */
-    private CompletableFuture<List<Integer>> announceToGroup(long epoch, List<Integer> group, long deadlineNanos) {
+    CompletableFuture<List<Integer>> announceToGroup(long epoch, List<Integer> group, long deadlineNanos) {
         ClusterMetadata metadata = context.getMetadata();
         List<Integer> remaining = group.stream()
                 .dropWhile(nodeId -> metadata.getNode(nodeId) == null || !context.isAlive(nodeId))

@@ -6,7 +6,9 @@ import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.RpcException;
 import dev.tutti.core.runtime.RpcMethod;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -19,17 +21,24 @@ public final class EpochFetcher {
 
     record FetchRequest(UUID clusterId, long knownEpoch, boolean needsSnapshot) implements MemberContext.Request {}
 
+    private record PlanningWaiter(long epoch, CompletableFuture<ClusterMetadata> result) {}
+
     private static final RpcMethod<FetchRequest, Delta> FETCH =
             new RpcMethod<>("metadata.fetch", FetchRequest.class, Delta.class);
 
     private final MemberContext context;
     private final MetadataLog log;
     private final Map<String, CompletableFuture<Void>> fetchesBySource = new HashMap<>();
+    private final Set<PlanningWaiter> planningWaiters = new LinkedHashSet<>();
     private CompletableFuture<Void> latestFetch = CompletableFuture.completedFuture(null);
 
     public EpochFetcher(MemberContext context) {
         this.context = context;
         log = context.log();
+        log.addPlanningListener(metadata -> planningWaiters.stream()
+                .filter(waiter -> waiter.epoch() <= metadata.getEpoch())
+                .toList()
+                .forEach(waiter -> waiter.result().complete(metadata)));
         context.register(
                 FETCH,
                 (_, request) -> CompletableFuture.completedFuture(
@@ -46,6 +55,18 @@ public final class EpochFetcher {
                 .exceptionally(_ -> null)
                 .thenCompose(_ -> fetchIfBehind(epoch, sourceAddress))
                 .thenCompose(_ -> waitUntilPublished(epoch, sourceAddress));
+    }
+
+    /** Like {@link #fetchEpoch} for {@link MetadataLog#getPlanningMetadata}, which may reach epoch without the disk. */
+    public CompletableFuture<ClusterMetadata> fetchPlanningEpoch(long epoch, String sourceAddress) {
+        if (log.getPlanningMetadata().getEpoch() >= epoch) {
+            return CompletableFuture.completedFuture(log.getPlanningMetadata());
+        }
+        var waiter = new PlanningWaiter(epoch, new CompletableFuture<>());
+        planningWaiters.add(waiter);
+        return fetchEpoch(epoch, sourceAddress)
+                .applyToEither(waiter.result(), metadata -> metadata)
+                .whenComplete((_, _) -> planningWaiters.remove(waiter));
     }
 
     /** Starts to catch up if a peer has a later epoch. A failure is left to the next contact. */

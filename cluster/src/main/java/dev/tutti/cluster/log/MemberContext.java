@@ -35,6 +35,10 @@ public record MemberContext(
         return log.getMetadata();
     }
 
+    public ClusterMetadata getPlanningMetadata() {
+        return log.getPlanningMetadata();
+    }
+
     /** Returns where a member of metadata runs, which may not be recorded yet. */
     public Endpoint getControlEndpoint(ClusterMetadata metadata, int nodeId) {
         return Endpoint.ofControl(addresses.getAddress(metadata.requireNode(nodeId)));

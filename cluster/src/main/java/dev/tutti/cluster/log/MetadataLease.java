@@ -6,18 +6,17 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tells whether this node may plan statements by its published schema and roles. A statement that changes them waits
+ * Tells whether this node may plan statements by the schema and roles of its planning view. A statement that changes them waits
  * only so long for an unresponsive member, so the lease must end within that time unless the node can receive the
  * announcement and publish its epoch. Renewal is local and sends nothing. It stops in five cases:
  *
  * <ul>
- *   <li>The node knows a later schema or later roles than it can make durable, as with a full disk.
+ *   <li>The node knows a later schema or later roles than it can plan by, as with a full disk.
  *   <li>Its disk hangs, and it knows other members or replica sets than it has stored. Replicas would fence its requests,
  *       which would then time out. Drivers send a refused statement to another node instead.
  *   <li>An earlier process has recorded an epoch for which it refused statements, and the node has not fetched it again.
@@ -56,7 +55,6 @@ public final class MetadataLease {
     private @Nullable CompletableFuture<Boolean> renewal;
 
     private boolean isRefusing;
-    private BooleanSupplier isDiskHung = () -> false;
 
     /** The epoch of the first peer that this process reached, or 0. */
     private long firstPeerEpoch;
@@ -73,10 +71,6 @@ public final class MetadataLease {
         lastTickNanos = context.getNowNanos();
         expiryNanos = lastTickNanos + context.toNanos(lacksEpoch ? -LEASE_INTERVALS : LEASE_INTERVALS);
         context.loop().scheduleRepeatedly(context.toNanos(RENEWAL_INTERVALS), this::tick);
-    }
-
-    public void setHungDiskSource(BooleanSupplier source) {
-        isDiskHung = source;
     }
 
     public boolean isValid(long nowNanos) {
@@ -106,7 +100,7 @@ public final class MetadataLease {
         }
     }
 
-    /** Returns whether this node plans no statement by a schema or roles from before epoch, even after a reboot. */
+    /** Returns whether this node plans no statement by a schema or roles from before epoch, even after a reboot. If the disk hangs, the marker and {@link OverrideGuard} ensure that. */
     boolean tryRefuseUntil(long epoch) {
         ClusterMetadata head = context.log().getHead();
         if (head.getEpoch() < epoch) {
@@ -115,12 +109,16 @@ public final class MetadataLease {
         if (head.hasSameSchemaAndRoles(context.getMetadata())) {
             return true;
         }
-        // An expired lease is renewed only once the schema and roles of the head are published.
-        if (isValid(context.getNowNanos())) {
+        // An expired lease is renewed only once the node plans by the schema and roles of the head.
+        if (isValid(context.getNowNanos()) && !plansByHead()) {
             return false;
         }
         refusal.setEpoch(Math.max(refusal.getEpoch(), epoch));
-        return refusal.isDurable();
+        return refusal.isDurable() || (context.log().isDiskHung() && OverrideGuard.isEnabled(context.getMetadata()));
+    }
+
+    private boolean plansByHead() {
+        return context.log().getHead().hasSameSchemaAndRoles(context.log().getPlanningMetadata());
     }
 
     /** See {@link dev.tutti.cluster.MetadataView#getRefusedEpoch}. */
@@ -187,6 +185,7 @@ public final class MetadataLease {
             confirmation = new Confirmation(nowNanos);
         }
         lastTickNanos = nowNanos;
+        context.log().advancePlanningEpoch();
         if (confirmation != null) {
             confirmation.askAcceptors();
         }
@@ -203,7 +202,7 @@ public final class MetadataLease {
             return;
         }
         confirmation = null;
-        if (lacksKnownEpoch() || !context.log().getHead().hasSameSchemaAndRoles(context.getMetadata())) {
+        if (lacksKnownEpoch() || !plansByHead()) {
             return;
         }
         if (hasUnstorableRoutes()) {
@@ -211,7 +210,9 @@ public final class MetadataLease {
         }
         expiryNanos = lastTickNanos + context.toNanos(LEASE_INTERVALS);
         isRefusing = false;
-        refusal.setEpoch(0);
+        if (context.log().getHead().hasSameSchemaAndRoles(context.getMetadata())) {
+            refusal.setEpoch(0);
+        }
         CompletableFuture<Boolean> completedRenewal = renewal;
         renewal = null;
         if (completedRenewal != null) {
@@ -220,9 +221,9 @@ public final class MetadataLease {
     }
 
     private boolean hasUnstorableRoutes() {
-        return context.log().getDecidedEpoch().unchangedSinceEpoch()
-                        > context.getMetadata().getEpoch()
-                && isDiskHung.getAsBoolean();
+        MetadataLog log = context.log();
+        return log.isDiskHung()
+                && log.getHeadEpoch() > log.getPlanningMetadata().getEpoch();
     }
 
     /** The fetches that follow one stall. */

@@ -1,6 +1,5 @@
 package dev.tutti.cluster.log;
 
-import dev.tutti.cluster.DecidedEpoch;
 import dev.tutti.cluster.change.ChangeFailedException;
 import dev.tutti.cluster.change.LogEntry;
 import dev.tutti.cluster.change.MetadataChange;
@@ -17,6 +16,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * This node's copy of the decided epochs: the latest as a snapshot on disk, and recent entries in memory for peers that
  * are slightly behind. An epoch is published only once it is durable. Confined to the control loop, but for {@link
- * #getMetadata}, {@link #getDecidedEpoch} and the methods that add listeners.
+ * #getMetadata}, {@link #getPlanningMetadata} and the methods that add listeners.
  */
 public final class MetadataLog {
     private static final int MAX_RETAINED_ENTRY_COUNT = 64;
@@ -47,9 +47,13 @@ public final class MetadataLog {
     private final DurableFile file;
     private final List<Consumer<ClusterMetadata>> listeners = new CopyOnWriteArrayList<>();
     private final NavigableMap<Long, Decision> decisions = new TreeMap<>();
-    private final List<Runnable> equivalentEpochListeners = new CopyOnWriteArrayList<>();
+    private final List<Consumer<ClusterMetadata>> planningListeners = new CopyOnWriteArrayList<>();
     private volatile ClusterMetadata published;
-    private volatile DecidedEpoch decided;
+
+    /** The latest epoch that was given to planningListeners. It may not be durable. */
+    private volatile ClusterMetadata planned;
+
+    private BooleanSupplier hungDiskSource = () -> false;
     private LongConsumer durabilityListener = _ -> {};
     private Predicate<ClusterMetadata> isExclusion = _ -> false;
     private final CompletableFuture<ClusterMetadata> exclusion = new CompletableFuture<>();
@@ -64,7 +68,7 @@ public final class MetadataLog {
         encodedHead = encodedSnapshot;
         head = decode(encodedSnapshot);
         published = head;
-        decided = new DecidedEpoch(head, head.getEpoch());
+        planned = head;
     }
 
     public static ClusterMetadata decode(byte[] encodedSnapshot) {
@@ -84,13 +88,35 @@ public final class MetadataLog {
         return head;
     }
 
-    public DecidedEpoch getDecidedEpoch() {
-        return decided;
+    /** See {@link dev.tutti.cluster.ClusterService#getPlanningView}. */
+    public ClusterMetadata getPlanningMetadata() {
+        ClusterMetadata stored = published;
+        ClusterMetadata decided = planned;
+        return decided.getEpoch() > stored.getEpoch() ? decided : stored;
     }
 
-    /** See {@link dev.tutti.cluster.MetadataView#addEquivalentEpochListener}. */
-    public void addEquivalentEpochListener(Runnable listener) {
-        equivalentEpochListeners.add(listener);
+    public void addPlanningListener(Consumer<ClusterMetadata> listener) {
+        planningListeners.add(listener);
+    }
+
+    public void setHungDiskSource(BooleanSupplier source) {
+        hungDiskSource = source;
+    }
+
+    public boolean isDiskHung() {
+        return hungDiskSource.getAsBoolean();
+    }
+
+    /** Lets coordinators plan by the head if they may. Call it periodically, since no event tells that the disk hangs. */
+    void advancePlanningEpoch() {
+        ClusterMetadata current = getPlanningMetadata();
+        boolean canPlanByHead = head.getEpoch() > current.getEpoch()
+                && (head.hasSameRequestRules(current) || (isDiskHung() && head.hasSameRoutes(current)));
+        ClusterMetadata next = canPlanByHead ? head : current;
+        if (next.getEpoch() > planned.getEpoch()) {
+            planned = next;
+            planningListeners.forEach(listener -> listener.accept(next));
+        }
     }
 
     public byte[] getEncodedHead() {
@@ -221,13 +247,9 @@ public final class MetadataLog {
     }
 
     private void setHead(ClusterMetadata metadata, byte[] encoded) {
-        boolean isEquivalent = metadata.hasSameRequestRules(head);
-        decided = new DecidedEpoch(metadata, isEquivalent ? decided.unchangedSinceEpoch() : metadata.getEpoch());
         head = metadata;
         encodedHead = encoded;
-        if (isEquivalent) {
-            equivalentEpochListeners.forEach(Runnable::run);
-        }
+        advancePlanningEpoch();
         headPublication = file.write(encoded).thenCompose(_ -> {
             if (isExclusion.test(metadata)) {
                 exclusion.complete(metadata);
@@ -245,6 +267,7 @@ public final class MetadataLog {
             durabilityListener.accept(metadata.getEpoch());
             published = metadata;
             listeners.forEach(listener -> listener.accept(metadata));
+            advancePlanningEpoch();
         }
     }
 }

@@ -230,16 +230,22 @@ public final class ClusterMetadata {
     /** Returns whether requests are planned, routed and fenced alike at both epochs, but for batch retentions. */
     public boolean hasSameRequestRules(ClusterMetadata other) {
         return hasSameSchemaAndRoles(other)
-                && getIdentity().equals(other.getIdentity())
                 && snapshot.schema().tables().equals(other.snapshot.schema().tables())
+                && getKeyspaces().stream().allMatch(keyspace -> other.getKeyspace(keyspace.id()) != null)
+                && hasSameRoutes(other);
+    }
+
+    /** Returns whether both epochs have the same members, and the same replica sets in the keyspaces that both have. */
+    public boolean hasSameRoutes(ClusterMetadata other) {
+        return getIdentity().equals(other.getIdentity())
                 && getNodes().equals(other.getNodes())
                 && getKeyspaces().stream().allMatch(keyspace -> hasSameReplicaSets(keyspace, other));
     }
 
     private boolean hasSameReplicaSets(KeyspaceMetadata keyspace, ClusterMetadata other) {
         KeyspaceMetadata counterpart = other.getKeyspace(keyspace.id());
-        return counterpart != null
-                && (keyspace.replicaSets().equals(counterpart.replicaSets())
+        return counterpart == null
+                || (keyspace.replicaSets().equals(counterpart.replicaSets())
                         || IntStream.range(0, getRangeCount())
                                 .allMatch(range -> keyspace.replicaSets()
                                         .get(range)

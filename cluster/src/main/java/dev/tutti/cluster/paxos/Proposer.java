@@ -84,6 +84,10 @@ public final class Proposer {
 
     private String describeObstacle() {
         ClusterMetadata metadata = context.getMetadata();
+        if (context.log().getHeadEpoch() > metadata.getEpoch()) {
+            return "this node has not stored epoch=" + context.log().getHeadEpoch()
+                    + ", as when its disk is full or hangs; use another node";
+        }
         if (hasLiveMajority(metadata) && !context.time().isClockTrusted()) {
             return "this node's clock is not confirmed by its peers";
         }

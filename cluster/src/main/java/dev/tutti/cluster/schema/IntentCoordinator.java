@@ -68,10 +68,8 @@ final class IntentCoordinator {
                 CHECK_OWNER,
                 (_, request) -> proposer.waitUntilDecisionsPublished()
                         .thenApply(_ -> new OwnerResponse(ownedIds.contains(request.intentId()))));
-        context.log().addListener(_ -> {
-            completeWaiters();
-            monitorIntents();
-        });
+        context.log().addPlanningListener(_ -> completeWaiters());
+        context.log().addListener(_ -> monitorIntents());
         monitorIntents();
     }
 
@@ -200,7 +198,7 @@ final class IntentCoordinator {
                 .handle((response, failure) -> failure == null && response.isActive());
     }
 
-    /** Completes with true once the published metadata has none of intents, or with false after MAX_WAIT_INTERVALS. */
+    /** Completes with true once the planning view has none of intents, or with false after MAX_WAIT_INTERVALS. */
     CompletableFuture<Boolean> waitUntilEnded(List<ChangeIntent> intents) {
         if (haveEnded(intents)) {
             return CompletableFuture.completedFuture(true);
@@ -225,6 +223,6 @@ final class IntentCoordinator {
     }
 
     private boolean haveEnded(List<ChangeIntent> intents) {
-        return intents.stream().noneMatch(context.getMetadata().getIntents()::contains);
+        return intents.stream().noneMatch(context.getPlanningMetadata().getIntents()::contains);
     }
 }

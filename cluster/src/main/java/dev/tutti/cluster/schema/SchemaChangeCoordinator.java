@@ -13,6 +13,7 @@ import dev.tutti.cluster.change.StatementOrder;
 import dev.tutti.cluster.change.TypeChange;
 import dev.tutti.cluster.log.EpochApplicationWaiter;
 import dev.tutti.cluster.log.EpochBroadcaster;
+import dev.tutti.cluster.log.EpochFetcher;
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.log.MetadataLease;
 import dev.tutti.cluster.metadata.ChangeIntent;
@@ -30,6 +31,7 @@ import dev.tutti.cluster.schema.SchemaChangeOutcome.Unknown;
 import dev.tutti.core.runtime.Futures;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -58,9 +60,14 @@ public final class SchemaChangeCoordinator implements SchemaChangeService {
     private final EpochApplicationConfirmer confirmer;
     private final WriteSurvey writeSurvey;
     private final IntentCoordinator intents;
+    private final StatementDelegator delegator;
 
     public SchemaChangeCoordinator(
-            MemberContext context, Proposer proposer, EpochBroadcaster broadcaster, MetadataLease lease) {
+            MemberContext context,
+            Proposer proposer,
+            EpochFetcher fetcher,
+            EpochBroadcaster broadcaster,
+            MetadataLease lease) {
         this.context = context;
         this.proposer = proposer;
         this.broadcaster = broadcaster;
@@ -70,6 +77,8 @@ public final class SchemaChangeCoordinator implements SchemaChangeService {
         confirmer = new EpochApplicationConfirmer(context, proposer, broadcaster, epochApplications);
         writeSurvey = new WriteSurvey(context, clock);
         intents = new IntentCoordinator(context, proposer);
+        delegator = new StatementDelegator(
+                context, fetcher, clock, statement -> new Execution(statement, false).checkMembers());
     }
 
     /** @param hasRunBefore whether an earlier process may have coordinated writes as this member */
@@ -78,17 +87,18 @@ public final class SchemaChangeCoordinator implements SchemaChangeService {
         confirmer.start();
         writeSurvey.start(hasRunBefore);
         intents.start();
+        delegator.start();
     }
 
     @Override
     public CompletableFuture<SchemaChangeOutcome> execute(SchemaStatement statement) {
-        return Futures.callOn(context.loop(), () -> new Execution(statement).checkMembers());
+        return Futures.callOn(context.loop(), () -> new Execution(statement, true).start());
     }
 
     @Override
     public WriteGate createWriteGate(SchemaChangeSettings settings) {
         var gate = new WriteGate(
-                context::getMetadata,
+                context::getPlanningMetadata,
                 clock,
                 settings,
                 awaited -> Futures.callOn(context.loop(), () -> intents.waitUntilEnded(awaited)));
@@ -136,8 +146,13 @@ public final class SchemaChangeCoordinator implements SchemaChangeService {
         private final StatementOrder order;
         private final boolean wasDelayedAtStart;
 
-        Execution(SchemaStatement statement) {
+        private final boolean mayDelegate;
+        private final long earliestArrivalNanos;
+
+        Execution(SchemaStatement statement, boolean mayDelegate) {
             this.statement = statement;
+            this.mayDelegate = mayDelegate;
+            earliestArrivalNanos = lease.getEarliestArrivalNanos(statement.arrivalNanos());
             settings = statement.settings();
             long clientMicros = statement.clientTimestampMicros();
             change = statement.change() instanceof SchemaChange schemaChange
@@ -145,11 +160,21 @@ public final class SchemaChangeCoordinator implements SchemaChangeService {
                     ? schemaChange.withClientTimestamp(clientMicros)
                     : statement.change();
             scope = ChangeScope.of(change);
-            timestampMicros =
-                    clock.getTimestampMicros(clientMicros, lease.getEarliestArrivalNanos(statement.arrivalNanos()));
+            timestampMicros = clock.getTimestampMicros(clientMicros, earliestArrivalNanos);
             maxConcurrentMicros = timestampMicros + clock.getToleranceMicros(clientMicros, settings);
             order = new StatementOrder(change, timestampMicros, maxConcurrentMicros, statement.ignoredReason());
             wasDelayedAtStart = isDelayed();
+        }
+
+        CompletableFuture<SchemaChangeOutcome> start() {
+            if (!context.log().isDiskHung()) {
+                return checkMembers();
+            }
+            String message = "Nothing was changed: this node's disk hangs, and no other node accepted the statement";
+            return delegator
+                    .delegateStatement(statement, earliestArrivalNanos, List.of())
+                    .thenCompose(outcome -> outcome.map(CompletableFuture::completedFuture)
+                            .orElseGet(() -> refuseChange(new Unavailable(1, 0, message), message)));
         }
 
         /** Refuses the change before it is proposed if it needs a member that is unresponsive. */
@@ -165,29 +190,44 @@ public final class SchemaChangeCoordinator implements SchemaChangeService {
             if (!isRequested && !isRequired) {
                 return decideChange();
             }
-            return epochApplications.findUnresponsiveMembers(planned.getEpoch()).thenCompose(addresses -> {
-                if (addresses.isEmpty()) {
-                    return decideChange();
-                }
-                int memberCount = Math.max(planned.getNodes().size(), addresses.size());
-                String message = "Nothing was changed: " + (isRequired ? "" : "at consistency level ALL ")
-                        + "the statement needs every node, but " + describeNodes(addresses) + " did not answer" + REMEDY
-                        + (isRequired
-                                ? ". cql.allow_changes_with_silent_nodes=true permits it, but a node that is only cut"
-                                        + " off then acknowledges writes below QUORUM that are lost"
-                                : "");
-                // The Java driver discards the message of Unavailable.
-                LOGGER.warn("Refused a statement about {}. {}", scope.paths(), message);
-                return refuseChange(new Unavailable(memberCount, memberCount - addresses.size(), message), message);
-            });
+            return epochApplications
+                    .findUnresponsiveMembers(planned.getEpoch())
+                    .thenCompose(addresses -> addresses.isEmpty()
+                            ? decideChange()
+                            : delegateIfAlive(addresses)
+                                    .thenCompose(outcome -> outcome.map(CompletableFuture::completedFuture)
+                                            .orElseGet(() -> refuseForMembers(addresses, isRequired))));
+        }
+
+        /** Only this node's links to those members may be broken. */
+        private CompletableFuture<Optional<SchemaChangeOutcome>> delegateIfAlive(List<String> addresses) {
+            List<Integer> nodeIds = context.getMetadata().getNodes().stream()
+                    .filter(node -> addresses.contains(node.address()))
+                    .map(NodeInfo::id)
+                    .toList();
+            return mayDelegate && nodeIds.stream().allMatch(context::isAlive)
+                    ? delegator.delegateStatement(statement, earliestArrivalNanos, nodeIds)
+                    : completedFuture(Optional.empty());
+        }
+
+        private CompletableFuture<SchemaChangeOutcome> refuseForMembers(List<String> addresses, boolean isRequired) {
+            int memberCount = Math.max(statement.planned().getNodes().size(), addresses.size());
+            String message = "Nothing was changed: " + (isRequired ? "" : "at consistency level ALL ")
+                    + "the statement needs every node, but " + describeNodes(addresses) + " did not answer" + REMEDY
+                    + (isRequired
+                            ? ". cql.allow_changes_with_silent_nodes=true permits it, but a node that is only cut"
+                                    + " off then acknowledges writes below QUORUM that are lost"
+                            : "");
+            // The Java driver discards the message of Unavailable.
+            LOGGER.warn("Refused a statement about {}. {}", scope.paths(), message);
+            return refuseChange(new Unavailable(memberCount, memberCount - addresses.size(), message), message);
         }
 
         private CompletableFuture<SchemaChangeOutcome> decideChange() {
             return intents.proposeChange(change, order, this::checkPrecondition, this::checkIntent)
                     .thenCompose(decided -> broadcaster
                             .waitForMembers(decided.getEpoch())
-                            .thenCompose(
-                                    _ -> waitUntilInForce(decided, true, warnings -> new Applied(decided, warnings))))
+                            .thenCompose(_ -> waitUntilInForce(decided, true, Applied::new)))
                     .exceptionallyCompose(failure -> Futures.unwrap(failure) instanceof ChangeFailedException rejection
                             ? handleRejection(rejection)
                             : CompletableFuture.failedFuture(failure));
@@ -199,9 +239,7 @@ public final class SchemaChangeCoordinator implements SchemaChangeService {
             String roleName = statement.roleName();
             // The statement was authorized by this node's roles, which may be older than those that the change follows.
             if (roleName != null && !Objects.equals(latest.getRole(roleName), planned.getRole(roleName))) {
-                throw new ChangeFailedException(
-                        Reason.INVALID,
-                        "role " + roleName + " was changed or dropped, so nothing was changed; repeat the statement");
+                throw new ChangeFailedException(Reason.INVALID, SchemaStatement.describeChangedRole(roleName));
             }
             // Its record would refuse the writes and statements of every other client until its timestamp.
             long nowMicros = clock.getWallMicros();

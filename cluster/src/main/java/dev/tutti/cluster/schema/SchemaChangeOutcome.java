@@ -1,13 +1,22 @@
 package dev.tutti.cluster.schema;
 
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tutti.cluster.change.ChangeFailedException.Reason;
-import dev.tutti.cluster.metadata.ClusterMetadata;
 import java.util.List;
 
 /** How a {@link SchemaStatement} ended. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+@JsonSubTypes({
+    @JsonSubTypes.Type(SchemaChangeOutcome.Applied.class),
+    @JsonSubTypes.Type(SchemaChangeOutcome.Unchanged.class),
+    @JsonSubTypes.Type(SchemaChangeOutcome.Rejected.class),
+    @JsonSubTypes.Type(SchemaChangeOutcome.Unavailable.class),
+    @JsonSubTypes.Type(SchemaChangeOutcome.Unknown.class)
+})
 public sealed interface SchemaChangeOutcome {
-    /** The change is part of metadata, and in force. */
-    record Applied(ClusterMetadata metadata, List<String> warnings) implements SchemaChangeOutcome {}
+    /** The change is decided and in force. */
+    record Applied(List<String> warnings) implements SchemaChangeOutcome {}
 
     /** IF [NOT] EXISTS found nothing to change, and the state that it found is in force. */
     record Unchanged(List<String> warnings) implements SchemaChangeOutcome {}

@@ -23,4 +23,8 @@ public record SchemaStatement(
         ClusterMetadata planned,
         @Nullable String roleName,
         boolean isAtAll,
-        SchemaChangeSettings settings) {}
+        SchemaChangeSettings settings) {
+    static String describeChangedRole(String roleName) {
+        return "role " + roleName + " was changed or dropped, so nothing was changed; repeat the statement";
+    }
+}

@@ -68,8 +68,8 @@ final class WriteSurvey {
             recordGap();
         }
         context.register(GET_REPORT, (_, query) -> CompletableFuture.completedFuture(createReport(query)));
-        context.log().addListener(this::handleMetadata);
-        handleMetadata(context.getMetadata());
+        context.log().addPlanningListener(this::handleMetadata);
+        handleMetadata(context.getPlanningMetadata());
         context.loop().scheduleRepeatedly(context.intervalNanos(), () -> {
             // During a step, a timestamp that is far ahead of the clock may have been accepted by the new time.
             if (!context.time().getClockStep().isShared()) {
@@ -84,7 +84,7 @@ final class WriteSurvey {
     }
 
     CoordinatorTimestamps createCoordinatorTimestamps() {
-        var timestamps = new CoordinatorTimestamps(context::getMetadata);
+        var timestamps = new CoordinatorTimestamps(context::getPlanningMetadata);
         replicaTimestamps.add(timestamps);
         return timestamps;
     }
@@ -92,7 +92,7 @@ final class WriteSurvey {
     private void recordGap() {
         gap = new Gap(
                 context.getNowNanos(),
-                context.getMetadata().getCheckpoint().schema().nextTableId());
+                context.getPlanningMetadata().getCheckpoint().schema().nextTableId());
     }
 
     private void handleMetadata(ClusterMetadata metadata) {
@@ -110,7 +110,7 @@ final class WriteSurvey {
 
     private long findMaxTimestamp(ChangeIntent intent) {
         long maxMicros = Long.MIN_VALUE;
-        for (TableMetadata table : context.getMetadata().getTables()) {
+        for (TableMetadata table : context.getPlanningMetadata().getTables()) {
             for (int index : listInvalidatedIndexes(intent, table)) {
                 for (WriteGate gate : gates) {
                     maxMicros = Math.max(maxMicros, gate.getMaxTimestamp(table.id(), index));
@@ -124,7 +124,8 @@ final class WriteSurvey {
     }
 
     private List<Integer> listInvalidatedIndexes(ChangeIntent intent, TableMetadata table) {
-        return WriteGate.listInvalidatedIndexes(intent, WriteGate.getKeyspaceName(table, context.getMetadata()), table);
+        return WriteGate.listInvalidatedIndexes(
+                intent, WriteGate.getKeyspaceName(table, context.getPlanningMetadata()), table);
     }
 
     private Report createReport(Query query) {
@@ -148,7 +149,7 @@ final class WriteSurvey {
     private boolean isAffectedByGap(ChangeIntent intent, Gap latestGap) {
         long endMicros = clock.toWallMicros(latestGap.endNanos());
         // A disk that was rolled back lacks tables that the earlier process wrote.
-        return context.getMetadata().getTables().stream()
+        return context.getPlanningMetadata().getTables().stream()
                 .filter(table -> table.id() < latestGap.nextTableId()
                         || table.gracePolicy().creationMicros() < endMicros)
                 .anyMatch(table -> !listInvalidatedIndexes(intent, table).isEmpty());
@@ -174,7 +175,7 @@ final class WriteSurvey {
 
     private CompletableFuture<Report> queryMember(NodeInfo member, Query query) {
         return context.callMember(
-                        context.getMetadata(),
+                        context.getPlanningMetadata(),
                         member.id(),
                         GET_REPORT,
                         query,

@@ -19,5 +19,7 @@ public enum MessageType {
     ORIGIN_RESPONSE,
     /** Records an attempt of a statement that is not idempotent, and asks for equal ones. */
     REGISTRATION_REQUEST,
-    REGISTRATION_RESPONSE
+    REGISTRATION_RESPONSE,
+    /** A message between two shards, on its way through a third node. */
+    RELAYED
 }

@@ -40,9 +40,9 @@ final class Proposals {
                 attempt.getShard().getSettings().toSchemaChangeSettings());
         attempt.continueAfter(attempt.getShard().getCluster().getSchemaChanges().execute(statement), outcome -> {
             switch (outcome) {
-                case SchemaChangeOutcome.Applied(var metadata, var warnings) -> {
+                case SchemaChangeOutcome.Applied(var warnings) -> {
                     warnings.forEach(attempt.getContext()::addWarning);
-                    onApplied.accept(metadata);
+                    onApplied.accept(attempt.getShard().getCluster().getMetadata());
                 }
                 case SchemaChangeOutcome.Unchanged(var warnings) -> {
                     warnings.forEach(attempt.getContext()::addWarning);

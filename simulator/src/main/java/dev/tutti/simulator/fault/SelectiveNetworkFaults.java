@@ -53,7 +53,7 @@ final class SelectiveNetworkFaults {
                         WRITE_RESPONSE -> WRITES;
                 case READ_REQUEST, READ_RESPONSE -> READS;
                 case RPC_REQUEST, RPC_RESPONSE -> rpcMethod.startsWith("round") ? ROUNDS : TRANSFERS;
-                case CLOCK_REQUEST, CLOCK_RESPONSE -> TRANSFERS;
+                case CLOCK_REQUEST, CLOCK_RESPONSE, RELAYED -> TRANSFERS;
             };
         }
     }

@@ -64,6 +64,10 @@ public final class CqlClient {
         login = send(Frame.STARTUP, options).thenCompose(_ -> send(Frame.AUTH_RESPONSE, token));
     }
 
+    String getAddress() {
+        return process.getTransport(0).getLocalEndpoint().address();
+    }
+
     public CompletableFuture<CqlResponse> getLogin() {
         return login;
     }

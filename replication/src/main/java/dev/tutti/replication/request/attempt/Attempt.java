@@ -199,7 +199,7 @@ public abstract class Attempt extends QuorumTracker implements ReplicaResponder 
         recordRefusal(slot, ReplicaStatus.STALE_METADATA);
         deactivate();
         request.enforceDeadline();
-        var fetch = context.shard.metadata().fetchFenceEpoch(epoch, route.peers[slot].endpoint.address());
+        var fetch = context.shard.metadata().fetchEpoch(epoch, route.peers[slot].endpoint.address());
         context.shard.loop().requireSuccess(fetch.thenRun(() -> request.retry(describeFailure())));
     }
 

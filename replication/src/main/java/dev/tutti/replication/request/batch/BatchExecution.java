@@ -137,10 +137,7 @@ abstract sealed class BatchExecution permits CoordinatedBatch, BatchReplay {
     /** Every mutation now has a majority. If the deletion fails, a replay repeats the batch. */
     final void finish() {
         long retentionMicros = Long.MIN_VALUE;
-        // The fences of the mutations may have named an epoch that this node has not stored.
-        ClusterMetadata decided =
-                coordinator.context.shard.cluster().getDecidedEpoch().metadata();
-        for (BatchRetention retention : decided.getBatchRetentions()) {
+        for (BatchRetention retention : coordinator.getMetadata().getBatchRetentions()) {
             retentionMicros = Math.max(retentionMicros, retention.expiryMicros());
         }
         byte[] rows = retentionMicros > coordinator.getClusterMicros()

@@ -35,10 +35,10 @@ public final class SurveyParticipant {
             }
             long epoch = coordinator.getMetadata().getEpoch();
             applyResults(request);
-            return epoch == request.epoch()
+            return epoch == request.epoch() && shard.metadata().isDurable()
                     ? CompletableFuture.completedFuture(createReport())
-                    : CompletableFuture.failedFuture(
-                            new RpcException("the node has epoch=" + epoch + ", not " + request.epoch()));
+                    : CompletableFuture.failedFuture(new RpcException(
+                            "the node has epoch=" + epoch + ", and must have stored " + request.epoch()));
         });
     }
 

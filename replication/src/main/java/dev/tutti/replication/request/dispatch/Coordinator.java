@@ -35,7 +35,8 @@ public record Coordinator(
             NodeSuspicions suspicions,
             RequestSettings settings,
             long maxClockOffsetMicros) {
-        var context = new CoordinatorContext(shard, shardCount, replica, suspicions, settings, maxClockOffsetMicros);
+        var context = new CoordinatorContext(
+                shard.createPlanningContext(), shardCount, replica, suspicions, settings, maxClockOffsetMicros);
         var writes = new WriteCoordinator(context, hints, maxClockOffsetMicros);
         var reads = new ReadCoordinator(context);
         var server = new ForwardingServer(shard);

@@ -127,13 +127,20 @@ public final class ForwardingServer {
                         statement.key().tableId(),
                         shard.cluster().getTimeService().getClusterClock().getMicros())) {
             responder.onFailure(UNREADY);
-        } else if (statement.plannedEpoch() > shard.metadata().refresh().getEpoch()) {
+        } else {
+            startAtPlannedEpoch(statement, deadlineMicros, responder, sender.address());
+        }
+    }
+
+    private void startAtPlannedEpoch(
+            ForwardedStatement statement, long deadlineMicros, StatementOrigin callback, String coordinatorAddress) {
+        if (statement.plannedEpoch() > shard.metadata().refresh().getEpoch()) {
             shard.loop()
                     .requireSuccess(shard.metadata()
-                            .fetchEpoch(statement.plannedEpoch(), sender.address())
-                            .thenRun(() -> startStatement(statement, deadlineMicros, responder)));
+                            .fetchEpoch(statement.plannedEpoch(), coordinatorAddress)
+                            .thenRun(() -> startStatement(statement, deadlineMicros, callback)));
         } else {
-            startStatement(statement, deadlineMicros, responder);
+            startStatement(statement, deadlineMicros, callback);
         }
     }
 
@@ -156,7 +163,11 @@ public final class ForwardingServer {
         if (needsHungDisk(statement)) {
             callback.onFailure(HUNG_DISK);
         } else {
-            startStatement(statement, deadlineMicros, callback);
+            startAtPlannedEpoch(
+                    statement,
+                    deadlineMicros,
+                    callback,
+                    shard.transport().getLocalEndpoint().address());
         }
     }
 

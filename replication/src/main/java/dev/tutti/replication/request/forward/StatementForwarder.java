@@ -117,8 +117,7 @@ public final class StatementForwarder {
         }
         // The caller compares its plan with this node's metadata, which must be as recent as the replica's.
         long definitionEpoch = payload.readVarLong();
-        if (definitionEpoch <= shard.metadata().getFenceEpoch()
-                || definitionEpoch <= shard.metadata().refresh().getEpoch()) {
+        if (definitionEpoch <= shard.metadata().refresh().getEpoch()) {
             ForwardingProtocol.readOutcome(payload, request);
             return;
         }
@@ -126,7 +125,7 @@ public final class StatementForwarder {
         var outcome = new ByteReader(payload.readBytes(payload.remaining()));
         shard.loop()
                 .requireSuccess(shard.metadata()
-                        .fetchFenceEpoch(definitionEpoch, sender.address())
+                        .fetchEpoch(definitionEpoch, sender.address())
                         .thenAccept(isFetched -> {
                             if (requests.get(id) != null
                                     && (isFetched || request.statement.kind().isWrite())) {

@@ -15,7 +15,7 @@ public final class NodeSuspicions {
 
     private final Map<Integer, Long> slowMarkExpiryNanos = new ConcurrentHashMap<>();
 
-    boolean isSuspected(int nodeId) {
+    public boolean isSuspected(int nodeId) {
         return nodeIds.get(nodeId);
     }
 

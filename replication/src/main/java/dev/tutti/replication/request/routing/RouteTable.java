@@ -32,7 +32,7 @@ public final class RouteTable {
         this.peerHealth = peerHealth;
         this.shard = shard;
         this.shardCount = shardCount;
-        shard.metadata().addFenceListener(routesByKeyspaceId::clear);
+        shard.metadata().addFirstListener(routesByKeyspaceId::clear);
     }
 
     /** Returns the route of a range in a keyspace of the current epoch. */

@@ -8,6 +8,7 @@ import dev.tutti.core.data.RowMerger;
 import dev.tutti.core.data.Tokens;
 import dev.tutti.core.memory.Reusable;
 import dev.tutti.core.runtime.MessageType;
+import dev.tutti.replication.ShardContext;
 import dev.tutti.replication.replica.ReplicaServer;
 import dev.tutti.replication.request.ConditionEvaluator;
 import dev.tutti.replication.request.ConsistencyLevel;
@@ -45,7 +46,9 @@ public final class TransactionCoordinator implements ConfirmingHandler {
     private final Map<PartitionKey, PartitionQueue> queues = new HashMap<>();
     private int statementCount;
 
+    /** @param replicaShard has the durable metadata, by which the acceptor votes */
     public TransactionCoordinator(
+            ShardContext replicaShard,
             CoordinatorContext context,
             WriteCoordinator writes,
             ReadCoordinator reads,
@@ -55,7 +58,7 @@ public final class TransactionCoordinator implements ConfirmingHandler {
                 context,
                 writes,
                 reads,
-                new PartitionAcceptor(context.shard, context.replica, context.timeoutNanos),
+                new PartitionAcceptor(replicaShard, context.replica, context.timeoutNanos),
                 evaluator,
                 new HybridLogicalClock(
                         context.shard.cluster().getTimeService().getClusterClock(), maxClockOffsetMicros),

@@ -227,6 +227,34 @@ class UnresponsiveMemberTest {
         assertThat(execute(unresponsive, QUORUM, INSERT).error()).isNotNull();
     }
 
+    /** The hung disk has not stored that its node lacks the change. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            false | TRUNCATE shop.pairs
+            true | TRUNCATE shop.pairs
+            true | REVOKE ALL ON KEYSPACE shop FROM player
+            """)
+    void servesNoOldSchemaOrPermissionAfterRestartOfMemberWhoseDiskHung(boolean reboots, String change) {
+        startCluster(3, 3, false);
+        loseChangeOnTwoMembers(change, () -> {
+            unresponsive.getProcess().stallDisk(Duration.ofHours(1).toNanos());
+            scenario.simulation.runFor(Duration.ofSeconds(5));
+        });
+        if (reboots) {
+            unresponsive.getMachine().losePower();
+        }
+        startNodes(second, unresponsive);
+
+        scenario.simulation.await(unresponsive.call(dataNode -> dataNode.trustDisk(DiskOverride.Mode.NOT_RESTORED)));
+        scenario.simulation.runFor(Duration.ofSeconds(10));
+
+        requireRefusalOfRole(unresponsive);
+        assertThat(execute(unresponsive, ONE, SELECT).error()).isNotNull();
+        assertThat(execute(second, ONE, INSERT).error()).isNotNull();
+        startNodes(first);
+        requireSuccess(unresponsive, SELECT);
+    }
+
     /** The coordinator's first peer has an old disk too, so only the replica can refuse. */
     @Test
     void servesNoStaleCoordinatorFromReplicaOfRestartedFullMember() {
@@ -259,9 +287,13 @@ class UnresponsiveMemberTest {
 
     /** Stops the first, second and last node. The last was too full to store change, and the second has lost it. */
     private void loseChangeOnTwoMembers(String change) {
+        loseChangeOnTwoMembers(change, () -> unresponsive.getMachine().getDisk().setCapacityBytes(0));
+    }
+
+    private void loseChangeOnTwoMembers(String change, Runnable diskFault) {
         assertThat(execute(first, ALL, INSERT)).isEqualTo(SUCCESS);
         var image = second.getMachine().getDisk().createImage();
-        unresponsive.getMachine().getDisk().setCapacityBytes(0);
+        diskFault.run();
         assertThat(execute(first, change)).isEqualTo(SUCCESS);
         first.getMachine().losePower();
         second.getMachine().losePower();

@@ -15,7 +15,7 @@ import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.simulator.statement.CqlClient;
 import dev.tutti.simulator.statement.CqlResponse;
-import dev.tutti.testkit.junit.ExpectedFailure;
+import dev.tutti.simulator.statement.StatementSequences;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -35,17 +35,15 @@ class SustainedFaultTest {
     private static final Duration FAULT_DURATION = Duration.ofMinutes(1);
     private static final Duration DETECTION_DELAY = Duration.ofSeconds(5);
     private static final Duration FIRST_EPOCH_DELAY = Duration.ofSeconds(15);
-    private static final Duration MAX_STATEMENT_DURATION = Duration.ofSeconds(10);
     private static final Duration STATEMENT_PERIOD = Duration.ofSeconds(4);
     private static final int KEYS_PER_COORDINATOR = 4;
 
     private final Map<SimulatedNode, CqlClient> clients = new LinkedHashMap<>();
-    private final List<String> failures = new ArrayList<>();
     private Scenario scenario;
     private SimulatedNode faulty;
     private SimulatedNode saver;
     private SnapshotDriver driver;
-    private int nextKey;
+    private StatementSequences statements;
 
     private void createCluster(int nodeCount, int faultyIndex) {
         scenario = new Scenario(
@@ -56,9 +54,8 @@ class SustainedFaultTest {
         for (int index = 0; index < nodeCount; index++) {
             clients.put(scenario.getNode(index), scenario.connectClient(index));
         }
-        changeSchema("CREATE TABLE music.songs (k int PRIMARY KEY, v int, l list<int>) WITH gc_grace_seconds = 3600");
-        changeSchema("CREATE TABLE music.locks (k int PRIMARY KEY, v int) WITH gc_grace_seconds = 3600");
-        changeSchema("CREATE TABLE music.plays (k int PRIMARY KEY, n counter) WITH gc_grace_seconds = 3600");
+        statements = new StatementSequences(scenario.simulation, SimulatedCluster.KEYSPACE);
+        scenario.simulation.await(statements.createTables(clients.get(saver)));
         scenario.converge();
         driver = new SnapshotDriver(scenario, saver);
     }
@@ -82,13 +79,11 @@ class SustainedFaultTest {
 
     @ParameterizedTest
     @CsvSource({"3, 2", "6, 0"})
-    void servesOtherCoordinatorsWhileDiskHangsAndSchemaChanges(int nodeCount, int faultyIndex) {
+    void servesAllCoordinatorsWhileDiskHangsAndSchemaChanges(int nodeCount, int faultyIndex) {
         createCluster(nodeCount, faultyIndex);
         stallDisk();
 
-        requireAvailability(scenario.cluster.listNodes(node -> !node.equals(faulty)), true);
-
-        requireRefusalAtFaultyNode();
+        requireAvailability(List.copyOf(clients.keySet()), true);
     }
 
     @Test
@@ -125,28 +120,43 @@ class SustainedFaultTest {
     }
 
     @Test
-    @ExpectedFailure("statements that failed")
     void servesCoordinatorWhoseDiskHangsAfterSchemaChange() {
         createCluster(3, 2);
         stallDisk();
         changeSchema("CREATE TABLE music.albums (k int PRIMARY KEY)");
         scenario.simulation.runFor(DETECTION_DELAY);
 
-        scenario.simulation.await(runStatements(faulty, 0));
+        scenario.simulation.await(runStatements(faulty));
 
-        assertThat(failures).as("statements that failed").isEmpty();
+        assertThat(statements.getFailures()).as("statements that failed").isEmpty();
     }
 
     @Test
-    @ExpectedFailure("the statement's error")
     void truncatesWhileDiskHangs() {
         requireSuccessBesideHungDisk(0, "TRUNCATE music.songs");
     }
 
     @Test
-    @ExpectedFailure("the statement's error")
     void changesSchemaThroughNodeWhoseDiskHangs() {
         requireSuccessBesideHungDisk(2, "CREATE TABLE music.albums (k int PRIMARY KEY)");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 0", "true, 2", "false, 2"})
+    void servesEverySchemaStatementBesideHungDiskOrBrokenLink(boolean hangsDisk, int coordinatorIndex) {
+        createCluster(3, 2);
+        if (hangsDisk) {
+            stallDisk();
+        } else {
+            scenario.simulation.getNetwork().partition(List.of(faulty.getAddress()), List.of(saver.getAddress()));
+        }
+        scenario.simulation.runFor(DETECTION_DELAY);
+
+        scenario.simulation.await(
+                statements.runSchemaStatements(clients.get(scenario.getNode(coordinatorIndex)), true));
+        scenario.simulation.await(runStatements(faulty));
+
+        assertThat(statements.getFailures()).as("statements that failed").isEmpty();
     }
 
     private void requireSuccessBesideHungDisk(int coordinatorIndex, String statement) {
@@ -162,7 +172,6 @@ class SustainedFaultTest {
 
     /** The last node shares its rack with the first, and reaches both live replicas of the first one's ranges. */
     @Test
-    @ExpectedFailure("statements that failed")
     void servesCoordinatorThatAloneConnectsTwoLiveReplicas() {
         createCluster(4, 0);
         faulty.getMachine().losePower();
@@ -174,10 +183,11 @@ class SustainedFaultTest {
         scenario.simulation.runFor(FIRST_EPOCH_DELAY);
 
         for (int key = 0; key < 4 * KEYS_PER_COORDINATOR; key++) {
-            scenario.simulation.await(runStatements(scenario.getNode(3), key));
+            scenario.simulation.await(runStatements(scenario.getNode(3)));
+            scenario.simulation.await(runStatements(scenario.getNode(1 + key % 2)));
         }
 
-        assertThat(failures).as("statements that failed").isEmpty();
+        assertThat(statements.getFailures()).as("statements that failed").isEmpty();
     }
 
     @Test
@@ -223,15 +233,14 @@ class SustainedFaultTest {
         long endNanos = scenario.simulation.getNowNanos() + FAULT_DURATION.toNanos();
         var sequences = new ArrayList<CompletableFuture<?>>();
         // The first statements make the nodes notice the fault, and may fail.
-        coordinators.forEach(coordinator -> sequences.add(
-                clients.get(coordinator).execute(QUORUM, "UPDATE music.plays SET n = n + 1 WHERE k = " + nextKey++)));
+        coordinators.forEach(coordinator -> sequences.add(statements.sendUncheckedIncrement(clients.get(coordinator))));
         for (Duration delay = DETECTION_DELAY;
                 delay.compareTo(FAULT_DURATION) < 0;
                 delay = delay.plus(STATEMENT_PERIOD)) {
             scenario.simulation.schedule(
                     delay.toNanos(),
                     () -> coordinators.forEach(coordinator -> IntStream.range(0, KEYS_PER_COORDINATOR)
-                            .forEach(_ -> sequences.add(runStatements(coordinator, nextKey++)))));
+                            .forEach(_ -> sequences.add(runStatements(coordinator)))));
         }
         scenario.simulation.runFor(FIRST_EPOCH_DELAY);
         for (int index = 0; scenario.simulation.getNowNanos() < endNanos; index++) {
@@ -249,56 +258,10 @@ class SustainedFaultTest {
                     saver.call(node -> node.getSnapshotBatches().releaseBatches(retention)));
         }
         scenario.simulation.runUntil(() -> sequences.stream().allMatch(CompletableFuture::isDone));
-        assertThat(failures).as("statements that failed").isEmpty();
+        assertThat(statements.getFailures()).as("statements that failed").isEmpty();
     }
 
-    private record Step(String text, boolean isSerial, List<Integer> expectedValues) {
-        Step(String text, Integer... expectedValues) {
-            this(text, false, List.of(expectedValues));
-        }
-    }
-
-    /** Runs one statement of each kind on an unused key, up to the first that fails. */
-    private CompletableFuture<?> runStatements(SimulatedNode coordinator, int key) {
-        String row = " WHERE k = " + key;
-        List<Step> steps = List.of(
-                new Step("UPDATE music.songs SET v = 1" + row),
-                new Step("UPDATE music.songs SET l = l + [2]" + row),
-                new Step("SELECT v, l FROM music.songs" + row, 1, 2),
-                new Step("BEGIN BATCH UPDATE music.songs SET v = 3" + row + "; DELETE FROM music.songs WHERE k = "
-                        + (-key - 1) + " APPLY BATCH"),
-                new Step(
-                        "SELECT v FROM music.songs WHERE token(k) >= token(" + key + ") AND token(k) <= token(" + key
-                                + ")",
-                        3),
-                new Step("INSERT INTO music.locks (k, v) VALUES (" + key + ", 4) IF NOT EXISTS", 1),
-                new Step("SELECT v FROM music.locks" + row, true, List.of(4)),
-                new Step("UPDATE music.plays SET n = n + 5" + row),
-                new Step("SELECT n FROM music.plays" + row, 5),
-                new Step("DELETE FROM music.plays" + row),
-                new Step("SELECT n FROM music.plays" + row));
-        CompletableFuture<Boolean> sequence = CompletableFuture.completedFuture(true);
-        for (Step step : steps) {
-            sequence = sequence.thenCompose(
-                    isCorrect -> isCorrect ? runStep(coordinator, step) : CompletableFuture.completedFuture(false));
-        }
-        return sequence;
-    }
-
-    private CompletableFuture<Boolean> runStep(SimulatedNode coordinator, Step step) {
-        CqlClient client = clients.get(coordinator);
-        long startNanos = scenario.simulation.getNowNanos();
-        CompletableFuture<CqlResponse> pending =
-                step.isSerial() ? client.executeSerial(step.text()) : client.execute(QUORUM, step.text());
-        return pending.thenApply(response -> {
-            Duration duration = Duration.ofNanos(scenario.simulation.getNowNanos() - startNanos);
-            boolean isCorrect = response.isSuccess()
-                    && response.values().equals(step.expectedValues())
-                    && duration.compareTo(MAX_STATEMENT_DURATION) <= 0;
-            if (!isCorrect) {
-                failures.add(step.text() + " at " + coordinator + " after " + duration + ": " + response);
-            }
-            return isCorrect;
-        });
+    private CompletableFuture<?> runStatements(SimulatedNode coordinator) {
+        return statements.runDataStatements(clients.get(coordinator));
     }
 }
