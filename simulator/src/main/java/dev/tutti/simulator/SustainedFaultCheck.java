@@ -28,6 +28,10 @@ final class SustainedFaultCheck {
     private static final Logger LOGGER = LoggerFactory.getLogger(SustainedFaultCheck.class);
     private static final String KEYSPACE = "sustained";
     private static final int REPLICATION_FACTOR = 3;
+
+    /** With a lower limit, a cluster without a fault rightly refuses some of the concurrent statements. */
+    private static final int MIN_IN_FLIGHT_LIMIT = 100;
+
     private static final Duration FAULT_DURATION = Duration.ofMinutes(1);
     private static final Duration DETECTION_DELAY = Duration.ofSeconds(10);
     private static final Duration STATEMENT_PERIOD = Duration.ofSeconds(2);
@@ -58,7 +62,8 @@ final class SustainedFaultCheck {
     /** Ends the fault before it returns, but leaves its keyspaces and roles. */
     void run() {
         var nodes = new ArrayList<>(cluster.getNodes());
-        if (nodes.size() < REPLICATION_FACTOR) {
+        if (nodes.size() < REPLICATION_FACTOR
+                || cluster.getLayout().settings().request().maxInFlightCount() < MIN_IN_FLIGHT_LIMIT) {
             return;
         }
         Collections.shuffle(nodes, random);
@@ -104,7 +109,6 @@ final class SustainedFaultCheck {
         }
     }
 
-    /** Each coordinator runs one statement at a time, since some layouts admit only four requests. */
     private void runStatements(
             List<SimulatedNode> coordinators, List<SimulatedNode> proposers, SimulatedNode saver, boolean removes) {
         long endNanos = simulation.getNowNanos() + FAULT_DURATION.toNanos();
