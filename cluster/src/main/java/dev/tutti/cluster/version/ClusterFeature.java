@@ -26,6 +26,8 @@ public enum ClusterFeature {
     ORIGIN_CONFIRMATIONS(6),
     /** A Paxos proposal on a partition has an id, which a round that finishes it records. */
     PROPOSAL_IDS(6),
+    /** Replicas admit the commit of a proposal that has outlived the grace period, unless a purge may have passed it. */
+    LATE_COMMITS(6),
     /** A conditional update and its votes say whether they only delete, so that a full disk stores them. */
     DELETION_VOTES(6),
     /** An acceptor reports only the highest timestamp of a row's removed collection elements. */

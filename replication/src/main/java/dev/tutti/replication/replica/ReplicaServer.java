@@ -1,6 +1,7 @@
 package dev.tutti.replication.replica;
 
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.schema.CoordinatorTimestamps;
 import dev.tutti.cluster.time.ClusterClock;
 import dev.tutti.core.bytes.ByteReader;
@@ -11,6 +12,7 @@ import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.RowOrder;
+import dev.tutti.core.data.Tokens;
 import dev.tutti.core.memory.MemoryPool;
 import dev.tutti.core.memory.Reservation;
 import dev.tutti.core.memory.Reusable;
@@ -32,6 +34,7 @@ import org.slf4j.LoggerFactory;
  *           or a read's flags (varint) and {@link PartitionKey} if the slot has {@link #SUMMARY_FLAG},
  *           for a write that needs a clock check the latest wall time at which it may be stored (8 bytes),
  *           or for the replay of a logged batch {@link #REPLAY_FLAG} (1 byte),
+ *           or for a late commit {@link #LATE_COMMIT_FLAG} (1 byte),
  *           or for a handover {@link #HANDOVER_FLAG} (1 byte) and its complete HLC time (8 bytes)
  * response  requestId, slot, {@link ReplicaStatus} (1 byte), detail (varint), {@link ReadResult},
  *           the trusted wall time or Long.MIN_VALUE (8 bytes),
@@ -42,6 +45,7 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaServer {
     public static final int REPLAY_FLAG = 1;
     public static final int HANDOVER_FLAG = 2;
+    public static final int LATE_COMMIT_FLAG = 3;
 
     /** In the slot of a read request: it is for {@link Replica#summarizePartition}. */
     public static final int SUMMARY_FLAG = 0x80;
@@ -139,7 +143,7 @@ public final class ReplicaServer {
             responder.respond(ReplicaStatus.STORAGE_FAILED, 0);
             return;
         }
-        boolean isReplay = payload.remaining() == 1 && payload.readUnsignedByte() == REPLAY_FLAG;
+        int flag = payload.remaining() == 1 ? payload.readUnsignedByte() : 0;
         boolean isHandover = payload.remaining() == 1 + Long.BYTES && payload.readUnsignedByte() == HANDOVER_FLAG;
         long completeHlcTime = isHandover ? payload.readLong() : Long.MIN_VALUE;
         if (payload.hasRemaining() && !checkClock(payload.readLong(), responder)) {
@@ -151,11 +155,28 @@ public final class ReplicaServer {
         if (!coordinatorTimestamps.admitWrite(sender.address(), mutation.key().tableId(), requestMicros)) {
             responder.respond(ReplicaStatus.OVERLOADED, 0);
         } else if (mustAwaitEpoch(fence, mutation.key(), sender)) {
-            runAfterFetch(
-                    fence, byteCount, responder, () -> replica.write(fence, mutation, times, isReplay, responder));
+            runAfterFetch(fence, byteCount, responder, () -> applyWrite(fence, mutation, times, flag, responder));
         } else {
-            replica.write(fence, mutation, times, isReplay, responder);
+            applyWrite(fence, mutation, times, flag, responder);
         }
+    }
+
+    private void applyWrite(Fence fence, Mutation mutation, Mutation.Times times, int flag, RemoteResponder responder) {
+        if (flag == LATE_COMMIT_FLAG && !tryAdmitLateCommit(shard, mutation.key(), times.minTimestamp())) {
+            responder.respond(ReplicaStatus.BACKDATED, 0);
+        } else {
+            replica.write(fence, mutation, times, flag == REPLAY_FLAG || flag == LATE_COMMIT_FLAG, responder);
+        }
+    }
+
+    /** Call it in the task that writes. Only a replica that may vote has a disk whose HLC times bound its peers' purges. */
+    public static boolean tryAdmitLateCommit(ShardContext shard, PartitionKey key, long minTimestamp) {
+        ClusterMetadata metadata = shard.metadata().get();
+        TableMetadata table = metadata.getTable(key.tableId());
+        int range = Tokens.getRange(key.token(), metadata.getRangeCount());
+        return table != null
+                && shard.eligibility().canVote(table.keyspaceId(), range)
+                && shard.convergence().getPurgeRules().tryFenceLateWrite(table.id(), range, minTimestamp);
     }
 
     /** Responds and returns false unless this node's clock is certain, and shows at most maxWallMicros. */

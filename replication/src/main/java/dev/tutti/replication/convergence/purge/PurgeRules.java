@@ -6,6 +6,7 @@ import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
 import dev.tutti.replication.convergence.state.KeyspaceReplicas;
+import dev.tutti.replication.convergence.state.RangeReplica;
 import dev.tutti.replication.convergence.state.ReplicaState.Phase;
 import dev.tutti.replication.convergence.state.ReplicaTable;
 import dev.tutti.storage.RetentionPolicy;
@@ -64,7 +65,7 @@ public final class PurgeRules {
     private ClusterMetadata appliedMetadata;
     private Set<Integer> batchTableIds;
     private long lastClosedTimestamp = RetentionPolicy.NONE;
-    /** When a grace period was last lowered, or else when the shard started, since one may have been before. */
+    /** When a grace period was last lowered or a late write admitted, or else when the shard started, since either may have been before. */
     private long fenceNanos;
 
     public PurgeRules(ConvergenceContext context, ReplicaTable table) {
@@ -113,6 +114,22 @@ public final class PurgeRules {
     /** Returns the highest HLC time of a write that this shard may have admitted under a longer grace period. */
     public long getFenceHlcTime() {
         return context.closedTimestampClock().getHlcTimeBound(fenceNanos);
+    }
+
+    /**
+     * Returns whether no replica of the range can have purged a deletion with minTimestamp or a later one, since no watermark
+     * exceeds this copy's complete HLC time. If so, moves the fence, so that none purges before it has a write of this task.
+     */
+    public boolean tryFenceLateWrite(int tableId, int range, long minTimestamp) {
+        TableMetadata definition = appliedMetadata.getTable(tableId);
+        RangeReplica replica = definition == null ? null : table.getReplica(definition.keyspaceId(), range);
+        if (definition == null
+                || replica == null
+                || definition.gracePolicy().isBackdated(minTimestamp, replica.getCompleteHlcTime())) {
+            return false;
+        }
+        fenceNanos = context.getNowNanos();
+        return true;
     }
 
     public long getTimestampFloor(int tableId) {

@@ -6,29 +6,42 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
 /**
- * Decides when an unfinished proposal that replicas refuse as backdated is void. Some replica may have its commit from
- * before. Once the range watermark has passed the refusal, either all have it or none ever will.
+ * Decides what becomes of an unfinished proposal that replicas refuse as backdated. Some replica may have its commit from
+ * before. Until the range watermark has passed the refusal, replicas may still admit a late commit. Once it has also passed
+ * the moment at which that ended, either all have the commit or none ever will.
  */
 final class BackdatedProposals {
     /** A refusal that is forgotten is only recorded again, at a later time. */
     private static final int MAX_COUNT = 16_384;
 
-    private record Refusal(long proposalHash, long hlcTime) {}
+    enum Verdict {
+        MAY_COMMIT,
+        UNDECIDED,
+        VOID
+    }
+
+    /** @param refusesLateCommits whether no late commit has a higher HLC time than hlcTime either */
+    private record Refusal(long proposalHash, long hlcTime, boolean refusesLateCommits) {}
 
     private final SequencedMap<PartitionKey, Refusal> refusalsByKey = new LinkedHashMap<>();
 
-    /** @param hlcTime a time at which the proposal is refused */
-    boolean isVoid(Mutation proposal, long hlcTime, long watermark) {
+    /** @param maxHlcTime at least the HLC time of any write so far, and a time at which the proposal is refused */
+    Verdict judgeProposal(Mutation proposal, long maxHlcTime, long watermark) {
         long hash = proposal.computeHash();
-        long refusalHlcTime = refusalsByKey.merge(
-                        proposal.key(),
-                        new Refusal(hash, hlcTime),
-                        (earlier, later) -> earlier.proposalHash == hash ? earlier : later)
-                .hlcTime;
+        Refusal refusal = refusalsByKey.get(proposal.key());
+        if (refusal == null || refusal.proposalHash != hash) {
+            refusal = new Refusal(hash, maxHlcTime, false);
+        } else if (!refusal.refusesLateCommits && watermark >= refusal.hlcTime) {
+            refusal = new Refusal(hash, maxHlcTime, true);
+        }
+        refusalsByKey.put(proposal.key(), refusal);
         if (refusalsByKey.size() > MAX_COUNT) {
             refusalsByKey.pollFirstEntry();
         }
-        return watermark >= refusalHlcTime;
+        if (!refusal.refusesLateCommits) {
+            return Verdict.MAY_COMMIT;
+        }
+        return watermark >= refusal.hlcTime ? Verdict.VOID : Verdict.UNDECIDED;
     }
 
     /** Returns whether the partition's last round has found such a proposal. */

@@ -57,6 +57,8 @@ final class PaxosRound implements RequestCallback<VoteRequest> {
     private boolean needsProposal;
     /** Whether the proposal is that of an earlier round, so that the statements still wait. */
     private boolean isRecovery;
+    /** Whether that proposal is older than the grace period. */
+    private boolean isCommitLate;
 
     /** The time of an earlier round until isClockConfirmed, and then this round's. The accept stores it. */
     private long judgedSeconds = BallotRow.NO_TIME;
@@ -162,12 +164,19 @@ final class PaxosRound implements RequestCallback<VoteRequest> {
         Mutation openUpdate = openProposal.rows().length > 0 ? new Mutation(queue.key, openProposal.rows()) : null;
         if (openUpdate == null || openUpdate.computeTimes().minTimestamp() > refusalHorizon) {
             transactions.backdatedProposals().removeRefusal(queue.key);
-        } else if (transactions.backdatedProposals().isVoid(openUpdate, request.getHlcTime(), request.getWatermark())) {
-            openUpdate = null;
         } else {
-            requeueStatements();
-            queue.backOff();
-            return;
+            var verdict = transactions
+                    .backdatedProposals()
+                    .judgeProposal(openUpdate, computeMaxHlcTime(request), request.getWatermark());
+            isCommitLate = verdict == BackdatedProposals.Verdict.MAY_COMMIT
+                    && mayAdmitLateCommit(openUpdate, request.getWatermark());
+            if (verdict == BackdatedProposals.Verdict.VOID) {
+                openUpdate = null;
+            } else if (!isCommitLate) {
+                requeueStatements();
+                queue.backOff();
+                return;
+            }
         }
         if (request.getBallot() == BallotRow.NO_BALLOT
                 && (needsProposal || !areRowsCurrent || statements.stream().anyMatch(QueuedStatement::needsPromise))) {
@@ -179,6 +188,19 @@ final class PaxosRound implements RequestCallback<VoteRequest> {
         } else {
             readAgain();
         }
+    }
+
+    private long computeMaxHlcTime(VoteRequest request) {
+        long clusterMicros = transactions.timeService().getClusterClock().getMicros();
+        return Math.max(request.getHlcTime(), clusterMicros) + 2 * transactions.maxClockOffsetMicros();
+    }
+
+    /** Each replica judges that again, by a time that is at least watermark. */
+    private boolean mayAdmitLateCommit(Mutation update, long watermark) {
+        TableMetadata table = transactions.shard().metadata().get().getTable(queue.key.tableId());
+        return table != null
+                && transactions.isEnabled(ClusterFeature.LATE_COMMITS)
+                && !table.gracePolicy().isBackdated(update.computeTimes().minTimestamp(), watermark);
     }
 
     private void startOverWithPromise() {
@@ -341,7 +363,7 @@ final class PaxosRound implements RequestCallback<VoteRequest> {
         if (proposal.rows().length == 0) {
             finish();
         } else {
-            writeAtQuorum(queue.key, proposal.rows(), this::recordRecovery);
+            writeAtQuorum(queue.key, proposal.rows(), isCommitLate, this::recordRecovery);
         }
     }
 
@@ -350,14 +372,14 @@ final class PaxosRound implements RequestCallback<VoteRequest> {
         if (isRecovery && proposal.id() != Proposal.NO_ID) {
             byte[] record = BallotRow.encodeRecoveryRecord(
                     proposal.id(), requireNonNull(prepare).getBallot());
-            writeAtQuorum(BallotRow.toBallotKey(queue.key), record, this::finish);
+            writeAtQuorum(BallotRow.toBallotKey(queue.key), record, false, this::finish);
         } else {
             finish();
         }
     }
 
-    private void writeAtQuorum(PartitionKey key, byte[] rows, Runnable continuation) {
-        transactions.commit(key, rows, ConsistencyLevel.QUORUM, new RequestCallback<>() {
+    private void writeAtQuorum(PartitionKey key, byte[] rows, boolean isLate, Runnable continuation) {
+        transactions.commit(key, rows, ConsistencyLevel.QUORUM, isLate, new RequestCallback<>() {
             @Override
             public void onSuccess(WriteAcknowledgement acknowledgement) {
                 continuation.run();
@@ -407,7 +429,7 @@ final class PaxosRound implements RequestCallback<VoteRequest> {
 
     /** The other statements of the round do not wait for the replicas that only this one needs. */
     private void commitFurther(QueuedStatement statement, byte[] rows, ConsistencyLevel consistency, byte[] response) {
-        transactions.commit(queue.key, rows, consistency, new RequestCallback<>() {
+        transactions.commit(queue.key, rows, consistency, false, new RequestCallback<>() {
             @Override
             public void onSuccess(WriteAcknowledgement acknowledgement) {
                 queue.succeed(statement, response);

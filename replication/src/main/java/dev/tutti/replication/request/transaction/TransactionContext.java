@@ -17,6 +17,7 @@ import dev.tutti.replication.request.WriteAcknowledgement;
 import dev.tutti.replication.request.attempt.CoordinatorContext;
 import dev.tutti.replication.request.clock.HybridLogicalClock;
 import dev.tutti.replication.request.read.ReadCoordinator;
+import dev.tutti.replication.request.write.BatchWriteMode;
 import dev.tutti.replication.request.write.WriteCoordinator;
 import java.util.concurrent.TimeUnit;
 
@@ -59,13 +60,20 @@ record TransactionContext(
         return TimeUnit.MICROSECONDS.toSeconds(time.wallMicros() + 2 * maxClockOffsetMicros);
     }
 
-    /** Replicates decided rows, or their recovery record, as an ordinary write. */
+    /** Replicates decided rows, or their recovery record, as an ordinary write or, with isLate, as a {@link BatchWriteMode#LATE_COMMIT}. */
     void commit(
             PartitionKey key,
             byte[] rows,
             ConsistencyLevel consistency,
+            boolean isLate,
             RequestCallback<WriteAcknowledgement> callback) {
         var time = new RequestTime(timeService().readMaxSharedWallMicros(), shard().getMonotonicNanos(), 0);
-        writes.write(new Mutation(key, rows.clone()), time, ClockDependency.NONE, consistency, callback);
+        var mutation = new Mutation(key, rows.clone());
+        if (isLate) {
+            writes.writeForBatch(
+                    mutation, time, ClockDependency.NONE, consistency, BatchWriteMode.LATE_COMMIT, callback);
+        } else {
+            writes.write(mutation, time, ClockDependency.NONE, consistency, callback);
+        }
     }
 }

@@ -1,7 +1,7 @@
 package dev.tutti.replication.request.write;
 
 /**
- * How a write of a logged batch, or of a handover, differs from an ordinary one.
+ * How a write of a logged batch, a handover or a late commit differs from an ordinary one.
  *
  * @param maxHlcTime no attempt has a later HLC time
  * @param isReplay whether its timestamps may be older than the grace period, down to the replicas' replay floors,
@@ -9,20 +9,25 @@ package dev.tutti.replication.request.write;
  * @param isDryRun whether it succeeds instead of being sent, and leaves its rows unchanged
  * @param completeHlcTime no deletion up to this HLC time covers one of its atoms. Only a later deletion could be undone by
  *     it, so this time stands for any older timestamp in the checks of the grace period. Or {@link #NO_HLC_TIME}
+ * @param isLateCommit whether the replay is the commit of a Paxos proposal, for which no purge has waited
  */
-public record BatchWriteMode(long maxHlcTime, boolean isReplay, boolean isDryRun, long completeHlcTime) {
+public record BatchWriteMode(
+        long maxHlcTime, boolean isReplay, boolean isDryRun, long completeHlcTime, boolean isLateCommit) {
     public static final long NO_HLC_TIME = Long.MIN_VALUE;
     public static final BatchWriteMode ORDINARY = createTimed(Long.MAX_VALUE);
-    public static final BatchWriteMode DRY_RUN = new BatchWriteMode(Long.MAX_VALUE, false, true, NO_HLC_TIME);
+    public static final BatchWriteMode DRY_RUN = new BatchWriteMode(Long.MAX_VALUE, false, true, NO_HLC_TIME, false);
 
-    public static final BatchWriteMode REPLAY_DRY_RUN = new BatchWriteMode(Long.MAX_VALUE, true, true, NO_HLC_TIME);
+    public static final BatchWriteMode REPLAY_DRY_RUN =
+            new BatchWriteMode(Long.MAX_VALUE, true, true, NO_HLC_TIME, false);
+
+    public static final BatchWriteMode LATE_COMMIT = new BatchWriteMode(Long.MAX_VALUE, true, false, NO_HLC_TIME, true);
 
     public static BatchWriteMode createTimed(long maxHlcTime) {
-        return new BatchWriteMode(maxHlcTime, false, false, NO_HLC_TIME);
+        return new BatchWriteMode(maxHlcTime, false, false, NO_HLC_TIME, false);
     }
 
     public static BatchWriteMode createHandover(long completeHlcTime) {
-        return new BatchWriteMode(Long.MAX_VALUE, false, false, completeHlcTime);
+        return new BatchWriteMode(Long.MAX_VALUE, false, false, completeHlcTime, false);
     }
 
     /** Returns whether the write repeats stored atoms, whose times were checked when they were first written. */
@@ -31,6 +36,6 @@ public record BatchWriteMode(long maxHlcTime, boolean isReplay, boolean isDryRun
     }
 
     public static BatchWriteMode createReplay(long maxHlcTime) {
-        return new BatchWriteMode(maxHlcTime, true, false, NO_HLC_TIME);
+        return new BatchWriteMode(maxHlcTime, true, false, NO_HLC_TIME, false);
     }
 }

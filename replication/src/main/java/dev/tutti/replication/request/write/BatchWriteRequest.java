@@ -3,7 +3,10 @@ package dev.tutti.replication.request.write;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.ReadResult;
 import dev.tutti.replication.replica.ReplicaServer;
+import dev.tutti.replication.replica.ReplicaStatus;
 import dev.tutti.replication.request.ClockDependency;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.RequestCallback;
@@ -70,17 +73,32 @@ final class BatchWriteRequest extends WriteRequest {
 
     static final class ReplayAttempt extends WriteAttempt {
         private final BatchWriteMode mode;
+        private final PartitionKey key;
+        private final long minTimestamp;
 
         ReplayAttempt(BatchWriteRequest write, Route route, Mutation mutation, Mutation.Times times, long nowNanos) {
             super(write, route, mutation, times, nowNanos);
             mode = write.mode;
+            key = mutation.key();
+            minTimestamp = times.minTimestamp();
+        }
+
+        @Override
+        boolean trySend(int slot) {
+            if (slot == route.localSlot
+                    && mode.isLateCommit()
+                    && !ReplicaServer.tryAdmitLateCommit(context.shard, key, minTimestamp)) {
+                receive(slot, ReplicaStatus.BACKDATED, 0, ReadResult.EMPTY);
+                return true;
+            }
+            return super.trySend(slot);
         }
 
         @Override
         void writeRequest(ByteWriter message) {
             super.writeRequest(message);
             if (mode.isReplay()) {
-                message.writeByte(ReplicaServer.REPLAY_FLAG);
+                message.writeByte(mode.isLateCommit() ? ReplicaServer.LATE_COMMIT_FLAG : ReplicaServer.REPLAY_FLAG);
             } else {
                 message.writeByte(ReplicaServer.HANDOVER_FLAG).writeLong(mode.completeHlcTime());
             }

@@ -9,12 +9,16 @@ import static dev.tutti.simulator.scenario.transaction.PaxosScenario.isTo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.metadata.InternalTable;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.cql.types.Values;
 import dev.tutti.replication.DataNode;
+import dev.tutti.replication.ShardContext;
+import dev.tutti.replication.replica.ReplicaServer;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.scenario.transaction.PaxosScenario.Kind;
 import dev.tutti.simulator.transaction.TransactionWorkload;
-import dev.tutti.testkit.junit.ExpectedFailure;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
@@ -82,6 +86,9 @@ class OpenBallotTest {
         var _ = paxos.startClaim(paxos.first, "a", 1);
         paxos.hold(involves(paxos.first));
         paxos.simulation.runFor(Duration.ofSeconds(6));
+        // What the former period refused stays refused, also to a late commit.
+        paxos.scenario.executeStatement(
+                paxos.connect(paxos.second), "ALTER TABLE " + TABLE + " WITH gc_grace_seconds = 3600");
 
         var laterClaim = paxos.startClaim(paxos.second, "b", 2);
         paxos.simulation.runFor(Duration.ofSeconds(2));
@@ -92,7 +99,6 @@ class OpenBallotTest {
     }
 
     @Test
-    @ExpectedFailure("error of the SERIAL read")
     void servesPartitionWithBackdatedProposalWhileReplicaIsDown() {
         var paxos = new PaxosScenario(false, 5);
         paxos.hold(isOfKind(Kind.COMMIT));
@@ -105,6 +111,47 @@ class OpenBallotTest {
         assertThat(paxos.simulation.await(paxos.startRead(paxos.second)).error())
                 .as("error of the SERIAL read")
                 .isNull();
+        assertThat(paxos.read(paxos.third)).containsExactly(1);
+        assertThat(paxos.isApplied(paxos.start(paxos.second, "UPDATE " + TABLE + " SET a = 2" + ROW + " IF a = 1")))
+                .isTrue();
+    }
+
+    /** The absent replica may have a later delete, which it must not purge before it has pulled the commit. */
+    @Test
+    void fencesPurgingWithLateCommit() {
+        var paxos = new PaxosScenario(false, 5);
+        paxos.hold(isOfKind(Kind.COMMIT));
+        var _ = paxos.startClaim(paxos.first, "a", 1);
+        paxos.first.getMachine().killProcess();
+        paxos.holdNothing();
+        paxos.simulation.runFor(Duration.ofSeconds(6));
+        long minCommitMicros = paxos.scenario.cluster.getTrueWallMicros();
+
+        assertThat(paxos.read(paxos.second)).containsExactly(1);
+
+        for (SimulatedNode node : List.of(paxos.second, paxos.third)) {
+            assertThat(node.getDataNode()
+                            .getShard(0)
+                            .convergence()
+                            .getPurgeRules()
+                            .getFenceHlcTime())
+                    .isGreaterThan(minCommitMicros);
+        }
+    }
+
+    @Test
+    void refusesLateCommitOnceAnotherReplicaMayHavePurged() {
+        var paxos = new PaxosScenario(false, 5);
+        long timestamp = paxos.scenario.cluster.getTrueWallMicros();
+        var key = PartitionKey.of(paxos.scenario.cluster.getTable("claims").id(), Values.ofInt(1));
+        ShardContext shard = paxos.second.getDataNode().getShard(0);
+        paxos.simulation.runFor(Duration.ofSeconds(6));
+        assertThat(ReplicaServer.tryAdmitLateCommit(shard, key, timestamp)).isTrue();
+
+        paxos.resumeRepair();
+        paxos.scenario.converge();
+
+        assertThat(ReplicaServer.tryAdmitLateCommit(shard, key, timestamp)).isFalse();
     }
 
     @Test
