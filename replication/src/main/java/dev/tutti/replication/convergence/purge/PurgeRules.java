@@ -56,6 +56,10 @@ public final class PurgeRules {
     private final ConvergenceContext context;
     private final ReplicaTable table;
     private final Long2LongHashMap floorsByTableId = new Long2LongHashMap(Long.MIN_VALUE);
+
+    /** The part of each floor that was stored, inherited from a snapshot, or left by an earlier grace period. */
+    private final Long2LongHashMap permanentFloorsByTableId = new Long2LongHashMap(Long.MIN_VALUE);
+
     private final Long2LongHashMap replayFloorsByTableId = new Long2LongHashMap(Long.MIN_VALUE);
 
     /** The latest is first. A range whose watermark is behind uses an earlier one. */
@@ -101,14 +105,48 @@ public final class PurgeRules {
             TableMetadata current = metadata.getTable(previous.id());
             if (current == null) {
                 floorsByTableId.remove(previous.id());
+                permanentFloorsByTableId.remove(previous.id());
                 replayFloorsByTableId.remove(previous.id());
             } else if (current.gracePolicy().graceMicros()
                     < previous.gracePolicy().graceMicros()) {
                 fenceNanos = context.getNowNanos();
+                raisePermanentFloor(previous.id(), getTimestampFloor(previous.id()));
+            } else if (current.gracePolicy().graceMicros()
+                    > previous.gracePolicy().graceMicros()) {
+                settleTimestampFloor(previous);
             }
         }
         appliedMetadata = metadata;
         batchTableIds = findBatchTableIds(metadata);
+    }
+
+    /**
+     * Lowers the floor to what a replica can have purged by the period of previous. No watermark exceeds this shard's
+     * complete HLC time, which stands still while the shard is cut off, whereas its closed timestamp does not.
+     */
+    private void settleTimestampFloor(TableMetadata previous) {
+        List<RangeReplica> replicas = table.getReplicas().stream()
+                .filter(replica -> replica.keyspace.keyspaceId == previous.keyspaceId())
+                .toList();
+        long floor = getTimestampFloor(previous.id());
+        if (!replicas.isEmpty()
+                && replicas.stream().allMatch(replica -> replica.getPhase() == Phase.WHOLE && replica.isReady())) {
+            long maxCompleteHlcTime = replicas.stream()
+                    .mapToLong(RangeReplica::getCompleteHlcTime)
+                    .max()
+                    .orElseThrow();
+            long purgeHorizon = previous.gracePolicy().getPurgeHorizonMicros(maxCompleteHlcTime);
+            floor = Math.min(floor, Math.max(permanentFloorsByTableId.get(previous.id()), purgeHorizon));
+        }
+        floorsByTableId.remove(previous.id());
+        raisePermanentFloor(previous.id(), floor);
+    }
+
+    private void raisePermanentFloor(int tableId, long timestamp) {
+        raiseTimestampFloor(tableId, timestamp);
+        if (timestamp > permanentFloorsByTableId.get(tableId)) {
+            permanentFloorsByTableId.put(tableId, timestamp);
+        }
     }
 
     /** Returns the highest HLC time of a write that this shard may have admitted under a longer grace period. */
@@ -173,7 +211,7 @@ public final class PurgeRules {
     /** Applies stored floors, or those of the source of a snapshot, whose purges the new copy inherits. */
     public void applyTimestampFloors(List<TimestampFloor> floors) {
         for (TimestampFloor floor : floors) {
-            raiseTimestampFloor(floor.tableId(), floor.timestamp());
+            raisePermanentFloor(floor.tableId(), floor.timestamp());
             raiseReplayFloor(floor.tableId(), floor.getReplayFloor());
         }
     }

@@ -12,6 +12,7 @@ import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.simulator.statement.CqlClient;
 import dev.tutti.simulator.statement.CqlResponse;
 import dev.tutti.simulator.statement.FrontEnds;
+import dev.tutti.testkit.junit.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -107,6 +108,33 @@ class ImportModeTest {
 
         assertThat(execute(QUORUM, INSERT.formatted(11)).message()).isEmpty();
         assertThat(readValues()).hasSize(11);
+    }
+
+    @Test
+    void importsAtAllIntoReplicaThatWasCutOffWhenTheOptionWasSet() {
+        requireImportAfterIsolation(false);
+    }
+
+    @Test
+    @ExpectedFailure("error of the import")
+    void importsAtAllIntoReplicaThatRestartedWhileCutOff() {
+        requireImportAfterIsolation(true);
+    }
+
+    private void requireImportAfterIsolation(boolean restarts) {
+        run(CREATE);
+        SimulatedNode absentNode = scenario.getNode(2);
+        scenario.isolateNode(absentNode);
+        assertThat(execute(QUORUM, ENABLE).error()).isNull();
+        scenario.simulation.runFor(Scenario.GRACE.multipliedBy(3));
+        if (restarts) {
+            absentNode.getMachine().killProcess();
+            absentNode.start();
+        }
+        scenario.simulation.getNetwork().heal();
+        scenario.converge();
+
+        assertThat(importRow(1).error()).as("error of the import").isNull();
     }
 
     @Test
