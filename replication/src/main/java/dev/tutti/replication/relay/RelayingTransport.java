@@ -34,7 +34,7 @@ public final class RelayingTransport implements Transport {
     @Override
     public boolean send(Endpoint target, MessageType type, ByteWriter payload) {
         NodeInfo relay = relays.findRelay(target.address());
-        return relay == null || target.shard() == Endpoint.CONTROL_SHARD
+        return (relay == null || target.shard() == Endpoint.CONTROL_SHARD)
                 ? direct.send(target, type, payload)
                 : sendThrough(relay, target, type, payload);
     }
