@@ -79,7 +79,7 @@ public final class Handover {
                 .toList();
         long timeoutNanos =
                 RECORD_TIMEOUT_INTERVALS * settings.cluster().probeInterval().toNanos();
-        return ShardHandover.runUntilComplete(loop, client, shards).thenCompose(_ -> {
+        return ShardHandover.runUntilComplete(loop, client, shards, () -> false).thenCompose(_ -> {
             var report = HandoverReport.createEmpty();
             shards.forEach(shard -> report.addReport(shard.getReport()));
             return recordFile.write(Cbor.encode(report)).applyToEither(loop.delay(timeoutNanos), _ -> report);

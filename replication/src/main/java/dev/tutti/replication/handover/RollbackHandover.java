@@ -13,6 +13,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,11 +24,13 @@ public record RollbackHandover(
     private static final Logger LOGGER = LoggerFactory.getLogger(RollbackHandover.class);
 
     @Override
-    public CompletableFuture<Void> handOverRanges(int keyspaceId, long[] watermarks, BitSet pendingRanges) {
+    public CompletableFuture<Void> handOverRanges(
+            int keyspaceId, long[] watermarks, BitSet pendingRanges, BooleanSupplier shouldYield) {
         ClusterMetadata metadata = cluster.getMetadata();
         List<Integer> tableIds =
                 metadata.getTables(keyspaceId).stream().map(TableMetadata::id).toList();
         if (tableIds.isEmpty()) {
+            pendingRanges.clear();
             return CompletableFuture.completedFuture(null);
         }
         long diskId = metadata.requireNode(cluster.getLocalNodeId()).diskId();
@@ -35,14 +38,15 @@ public record RollbackHandover(
         var selection = new UnrepairedScan.Selection(
                 tableIds, () -> Map.of(keyspaceId, new StoredWatermarks(watermarks.clone(), new BitSet())));
         var handover = new ShardHandover(loop, loop, storage, pendingRanges, selection, client);
-        return ShardHandover.runUntilComplete(loop, client, List.of(handover)).whenComplete((_, _) -> {
-            List<String> retained = handover.getReport().listRetainedData();
-            if (!retained.isEmpty()) {
-                LOGGER.warn(
-                        "Shard {} of the rolled-back disk discards what it could not hand over: {}",
-                        rpc.getLocalEndpoint(),
-                        String.join("; ", retained));
-            }
-        });
+        return ShardHandover.runUntilComplete(loop, client, List.of(handover), shouldYield)
+                .whenComplete((_, _) -> {
+                    List<String> retained = handover.getReport().listRetainedData();
+                    if (!retained.isEmpty()) {
+                        LOGGER.warn(
+                                "Shard {} of the rolled-back disk discards what it could not hand over: {}",
+                                rpc.getLocalEndpoint(),
+                                String.join("; ", retained));
+                    }
+                });
     }
 }

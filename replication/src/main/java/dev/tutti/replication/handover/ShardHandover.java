@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * Hands over one shard, in passes. Each pass repeats the ranges in which a partition has failed. Confined to the control
@@ -56,10 +57,12 @@ final class ShardHandover {
         progressNanos = client.getNowNanos();
     }
 
-    /** Fails if the passes have stopped making progress. */
+    /** Fails if the passes have stopped making progress. It ends early if shouldYield holds before a retry. */
     static CompletableFuture<Void> runUntilComplete(
-            EventLoop controlLoop, HandoverClient client, List<ShardHandover> shards) {
-        return Futures.repeatWhile(controlLoop, () -> runPasses(client, shards));
+            EventLoop controlLoop, HandoverClient client, List<ShardHandover> shards, BooleanSupplier shouldYield) {
+        return Futures.repeatWhile(
+                controlLoop,
+                () -> runPasses(client, shards).thenApply(isIncomplete -> isIncomplete && !shouldYield.getAsBoolean()));
     }
 
     /**

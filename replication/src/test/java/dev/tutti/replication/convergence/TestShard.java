@@ -117,8 +117,10 @@ public final class TestShard {
         store = new StateStore(storage);
         table = new ReplicaTable(context, 1);
         var markerChecks = new DiskMarkerChecks(context.cluster(), loop.getClock(), SETTINGS, 1);
-        restoredWrites =
-                new RestoredWrites(context, table, store, (_, _, _) -> CompletableFuture.completedFuture(null));
+        restoredWrites = new RestoredWrites(context, table, store, (_, _, pendingRanges, _) -> {
+            pendingRanges.clear();
+            return CompletableFuture.completedFuture(null);
+        });
         rollbacks = new RollbackDetector(
                 context,
                 table,

@@ -212,6 +212,7 @@ public record ReplicaEligibility(ReplicaTable table, RollbackDetector rollbacks)
         }
         if (phase == Phase.REBUILDING && !isLearner && replica.hasMark(RebuildMark.HAS_QUORUM_WRITES)) {
             flags |= SourceFlags.HAS_QUORUM_WRITES;
+            flags |= replica.getState().isProvisional() ? SourceFlags.PROVEN_REBUILD : 0;
         }
         if (phase == Phase.WHOLE && !isLearner) {
             flags |= SourceFlags.WHOLE;

@@ -11,11 +11,13 @@ import dev.tutti.replication.convergence.state.StateStore;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,9 +35,11 @@ public final class RestoredWrites {
          * Sends the atoms of ranges above their watermarks, and fails after a long time without progress.
          *
          * @param watermarks by range. One that becomes NO_WHOLE_REPLICA meanwhile ends the retries of its range
-         * @param pendingRanges the ranges to send. After a failure, it has those that are incomplete
+         * @param pendingRanges the ranges to send. Afterwards it has those that are incomplete
+         * @param shouldYield whether to end before a retry, although ranges are incomplete
          */
-        CompletableFuture<Void> handOverRanges(int keyspaceId, long[] watermarks, BitSet pendingRanges);
+        CompletableFuture<Void> handOverRanges(
+                int keyspaceId, long[] watermarks, BitSet pendingRanges, BooleanSupplier shouldYield);
     }
 
     /** @param byKeyspaceId the disk's own watermark by range, or NO_WHOLE_REPLICA if nothing is to be handed over */
@@ -50,6 +54,7 @@ public final class RestoredWrites {
     private final Sender sender;
     private final TreeMap<Integer, long[]> watermarksByKeyspaceId = new TreeMap<>();
     private final TreeMap<Integer, BitSet> requestedRangesByKeyspaceId = new TreeMap<>();
+    private final Map<Integer, BitSet> attemptedRangesByKeyspaceId = new HashMap<>();
     private boolean isRunning;
     private int lastKeyspaceId;
 
@@ -136,8 +141,13 @@ public final class RestoredWrites {
         }
         isRunning = true;
         var pendingRanges = (BitSet) ranges.clone();
+        attemptedRangesByKeyspaceId
+                .computeIfAbsent(keyspaceId, _ -> new BitSet())
+                .or(ranges);
+        // The retries of one range must delay neither the ranges that are complete nor those that were requested later.
+        BooleanSupplier shouldYield = () -> !pendingRanges.equals(ranges) || hasUnattemptedRequest();
         context.loop()
-                .requireSuccess(sender.handOverRanges(keyspaceId, watermarks, pendingRanges)
+                .requireSuccess(sender.handOverRanges(keyspaceId, watermarks, pendingRanges, shouldYield)
                         .handle((_, failure) -> {
                             isRunning = false;
                             if (failure != null) {
@@ -148,11 +158,17 @@ public final class RestoredWrites {
                                         pendingRanges.cardinality(),
                                         Futures.unwrap(failure).getMessage());
                             }
-                            releaseRanges((otherKeyspaceId, range) -> otherKeyspaceId == keyspaceId
-                                    && ranges.get(range)
-                                    && (failure == null || !pendingRanges.get(range)));
+                            releaseRanges((otherKeyspaceId, range) ->
+                                    otherKeyspaceId == keyspaceId && ranges.get(range) && !pendingRanges.get(range));
                             return failure == null;
                         }));
+    }
+
+    private boolean hasUnattemptedRequest() {
+        return requestedRangesByKeyspaceId.entrySet().stream().anyMatch(entry -> {
+            BitSet attempted = attemptedRangesByKeyspaceId.get(entry.getKey());
+            return attempted == null || !entry.getValue().stream().allMatch(attempted::get);
+        });
     }
 
     /** Permits the discard of the ranges that isSelected accepts, by keyspace id and range. */

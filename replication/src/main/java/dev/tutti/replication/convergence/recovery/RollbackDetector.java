@@ -53,6 +53,9 @@ public final class RollbackDetector {
     private boolean isMarked;
     private boolean isUnconfirmedCopy;
 
+    /** Whether every range has pulled all its peers since this start, and the confirmation still stands. */
+    private boolean hasPulledAllPeers;
+
     public RollbackDetector(
             ConvergenceContext context,
             ReplicaTable table,
@@ -254,7 +257,7 @@ public final class RollbackDetector {
      * address, and forms quorums with the peers that have not applied this one's.
      */
     boolean isUnconfirmedCopy() {
-        return isUnconfirmedCopy;
+        return isUnconfirmedCopy && !hasPulledAllPeers;
     }
 
     /**
@@ -289,6 +292,8 @@ public final class RollbackDetector {
                                 == 0
                         && !mayHaveLostEpoch()
                         && !(table.getReplicas().isEmpty() && !context.cluster().isNewDisk());
+        hasPulledAllPeers = isConfirmed
+                && (hasPulledAllPeers || table.countReplicas(state -> state.getPhase() == Phase.REBUILDING) == 0);
         long bootNumber = isConfirmed ? history.boots().getLast().bootNumber() : recoveredHistory.confirmedBootNumber();
         return bootNumber == history.confirmedBootNumber() && hasUnconfirmedRollback == history.hasUnconfirmedRollback()
                 ? historyWrite

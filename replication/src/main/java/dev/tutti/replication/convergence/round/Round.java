@@ -154,6 +154,7 @@ final class Round {
     private static boolean mayHaveOldClosedTimestamp(ReplicaLink link) {
         return link.replica.getPhase() == Phase.BOOTSTRAPPING
                 && !link.isReportedAs(SourceFlags.READABLE)
+                && !link.isReportedAs(SourceFlags.PROVEN_REBUILD)
                 && !link.isReportedAs(SourceFlags.INTACT);
     }
 

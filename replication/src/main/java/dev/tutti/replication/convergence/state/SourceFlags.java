@@ -35,11 +35,15 @@ public final class SourceFlags {
     /** It is rebuilding, but has every write that a quorum acknowledged, so it can supply another rebuild's snapshot. */
     public static final int HAS_QUORUM_WRITES = 1 << 9;
 
+    /** It is rebuilding and provisional since its start, so its closed timestamp is safe, and it can supply a bootstrap too. */
+    public static final int PROVEN_REBUILD = 1 << 10;
+
     private SourceFlags() {}
 
     /** Returns whether a peer with flags can supply the discard bound and the snapshot of receiver. */
     public static boolean canSupplySnapshot(int flags, RangeReplica receiver) {
         return has(flags, WHOLE)
+                || has(flags, PROVEN_REBUILD)
                 || (has(flags, HAS_QUORUM_WRITES) && receiver.getPhase() == ReplicaState.Phase.REBUILDING);
     }
 

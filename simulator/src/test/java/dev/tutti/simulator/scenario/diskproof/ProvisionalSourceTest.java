@@ -9,7 +9,6 @@ import dev.tutti.core.data.Tokens;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.scenario.Scenario;
-import dev.tutti.testkit.junit.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -38,7 +37,6 @@ class ProvisionalSourceTest {
     }
 
     @Test
-    @ExpectedFailure("no progress")
     void finishesJoinOfNodeThatReturnsAfterEveryReplicaHasRebuilt() {
         SimulatedNode joiner = startJoiner();
         replaceMembersWithout(joiner);
@@ -112,6 +110,28 @@ class ProvisionalSourceTest {
                         .getShard(0)
                         .eligibility()
                         .canAdmit(unready.keyspaceId(), unready.range()));
+    }
+
+    @Test
+    void rebuildsConfirmedCopyOfDirectoryBesideExcludedReplica() {
+        startCluster(6);
+        SimulatedNode copy = scenario.getNode(0);
+        copy.getMachine().losePower();
+        copy.getMachine().getDisk().restoreFiles(copy.getMachine().getDisk().createImage());
+        copy.start();
+        scenario.converge();
+        List<SimulatedNode> absent = List.of(scenario.getNode(1), scenario.getNode(4));
+        absent.forEach(node -> node.getMachine().losePower());
+        cluster.waitUntilNone(() -> cluster.findUncoveredState(absent));
+
+        scenario.damageAllRows(copy);
+
+        waitUntilVoting(copy);
+        assertThat(copy.getDataNode()
+                        .getShard(0)
+                        .eligibility()
+                        .streamRebuildingRanges(cluster.getKeyspace().id()))
+                .isNotEmpty();
     }
 
     private List<SimulatedNode> excludeFirstReplica() {

@@ -3,6 +3,7 @@ package dev.tutti.simulator.scenario.diskproof;
 import static dev.tutti.replication.request.ConsistencyLevel.QUORUM;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.cluster.NodeStatus;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.model.Operation.Outcome;
 import dev.tutti.simulator.scenario.Scenario;
@@ -13,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A node whose process has restarted serves by its marker, although one of its observers has not checked its disk. */
+/** A restart fails no request that two intact replicas can serve, although another node is absent or has no link. */
 class RestartBesideFaultTest {
     private static final Duration RECOVERY_TIME = Duration.ofSeconds(5);
     private static final Duration START_TIME = Duration.ofSeconds(2);
@@ -102,6 +103,25 @@ class RestartBesideFaultTest {
                         .eligibility()
                         .streamRebuildingRanges(scenario.cluster.getKeyspace().id()))
                 .isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void servesQuorumOnceLastNodeOpensItsClientPortAfterPowerLoss(int seed) {
+        scenario = new Scenario(seed, 3, 3);
+        List<SimulatedNode> nodes = scenario.cluster.getNodes();
+        nodes.forEach(node -> node.getMachine().losePower());
+        nodes.subList(0, 2).forEach(SimulatedNode::start);
+        scenario.simulation.runFor(RECOVERY_TIME);
+        SimulatedNode last = nodes.getLast();
+
+        last.start();
+        scenario.simulation.runUntil(() -> last.isServing()
+                && last.getDataNode().getCluster().getLiveness().getNodeStatus(last.getNodeId()) == NodeStatus.SERVING);
+
+        assertThat(nodes)
+                .filteredOn(node -> scenario.cluster.findRangeWithoutVote(node).isEmpty())
+                .hasSizeGreaterThan(1);
     }
 
     private List<SimulatedNode> listRack(int nodeIndex) {

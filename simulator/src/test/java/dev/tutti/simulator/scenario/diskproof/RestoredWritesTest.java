@@ -81,8 +81,8 @@ class RestoredWritesTest {
     }
 
     @Test
-    void delaysOnlyRangeWithPendingWriteBeyondTimeout() {
-        timeOutHandoverBesideRebootedPeer();
+    void delaysOnlyRangeWithPendingWrite() {
+        blockHandoverBesideRebootedPeer(Duration.ofSeconds(10));
 
         assertThat(restored.getDataNode().getShard(0).convergence().getStatus().moves())
                 .singleElement()
@@ -255,13 +255,17 @@ class RestoredWritesTest {
 
     /** Returns the peer that is still down. */
     private SimulatedNode timeOutHandoverBesideRebootedPeer() {
+        return blockHandoverBesideRebootedPeer(PROGRESS_TIMEOUT.plusSeconds(10));
+    }
+
+    private SimulatedNode blockHandoverBesideRebootedPeer(Duration duration) {
         formCluster(3, LONG_GRACE_SECONDS);
         restoreWithMarkerAfter(() -> {});
         writeAlone(scenario.createValue(0, 1));
         SimulatedNode rebooted = listPeers().getFirst();
         rebooted.changeShardCount(rebooted.getShardCount() - 1);
         rebooted.start();
-        scenario.simulation.runFor(PROGRESS_TIMEOUT.plusSeconds(10));
+        scenario.simulation.runFor(duration);
         return listPeers().getLast();
     }
 
