@@ -19,6 +19,7 @@
 
 Every member derives the acceptors from the same entry, so both rules wait for the end of an upgrade from 052ba24f.
 
-**What remains.** Two joiners of a cluster of one node are a majority of its three acceptors. If both fail, start one of them, or run `tutti recover-metadata`.
+**Two joiners of a cluster of one node** were still a majority of its three acceptors, so their failure needed `tutti recover-metadata`. From protocol version 6, the only acceptor stays alone until one of them has joined.
+The cost is that its disk holds the only votes for that long, as it did before the joins.
 
-**Tests.** `AcceptorSelectorTest`, `AcceptorDiskTest.selectsNoFullNodeAsOnlyAcceptorOfRecovery` and `SlowJoinersTest.cancelsMoveAfterFailureOfAllJoinersAndAnotherNode`.
+**Tests.** `AcceptorSelectorTest`, `AcceptorDiskTest.selectsNoFullNodeAsOnlyAcceptorOfRecovery`, and the two tests of `SlowJoinersTest` that cancel moves.
