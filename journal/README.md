@@ -78,6 +78,7 @@
 - [Reads as plan, load and merge](design/read-plan.md)
 - [Reads of partitions that are being written](design/read-repair.md)
 - [How many reads a shard keeps in the device](design/read-window.md)
+- [Reboots beside an excluded rack](design/reboots-beside-an-excluded-rack.md)
 - [The simulator's limit on a recovery](design/recovery-limit.md)
 - [Options rejected before the first line of code](design/rejected-options.md)
 - [Detecting a driver's repetition of a statement](design/repeated-statements.md)
@@ -168,6 +169,7 @@
 - [Operating a cluster from the manual alone](reviews/newcomer-test.md)
 - [Object mappers against Tutti and Cassandra](reviews/object-mappers.md)
 - [Testing the order of statements](reviews/ordering-test.md)
+- [Suspected outages around restarts](reviews/outage-leads.md)
 - [Test of the admission gate, lossy links and the TLS accept loop](reviews/overload-test.md)
 - [Testing confirmed reads](reviews/read-confirmation-test.md)
 - [Test of reads as plan, load and merge](reviews/read-plan-test.md)
@@ -292,7 +294,9 @@
 
 ## bugs/disk-proofs
 
+- [One blocked handover delayed the rebuild of all ranges](bugs/disk-proofs/blocked-handover-delays-rebuild.md)
 - [A large response kept reading from an excluded replica](bugs/disk-proofs/bound-read-of-excluded-replica.md)
+- [A confirmed copy of a directory could use no exclusion](bugs/disk-proofs/confirmed-copy-stays-a-copy.md)
 - [A copy of a node and its original formed two quorums](bugs/disk-proofs/copy-and-original-form-two-quorums.md)
 - [A copy still voted as the only acceptor, or beside restarted ones](bugs/disk-proofs/copy-of-only-acceptor-votes.md)
 - [A copy of an acceptor voted beside its original](bugs/disk-proofs/copy-votes-beside-original.md)
@@ -311,7 +315,7 @@
 - [A rebuild discarded intact rows for a source that lacked them](bugs/disk-proofs/rebuild-discards-for-incomplete-source.md)
 - [A rebuild discarded the only intact copy of a range](bugs/disk-proofs/rebuild-discards-intact-copy.md)
 - [A rebuild discarded the writes that a restored node had acknowledged](bugs/disk-proofs/rebuild-discards-restored-writes.md)
-- [Restarts beside another fault end QUORUM](bugs/disk-proofs/restarts-beside-faults.md)
+- [Restarts beside another fault ended QUORUM](bugs/disk-proofs/restarts-beside-faults.md)
 - [The handover of a restored disk timed out beside a rebooted peer](bugs/disk-proofs/restored-handover-times-out.md)
 - [A node that returned to its former machine served stale reads](bugs/disk-proofs/return-to-old-address-stale-reads.md)
 - [An old disk answered for a keyspace that was newer than its copy](bugs/disk-proofs/rollback-forgotten-for-later-keyspace.md)
@@ -400,6 +404,7 @@
 - [Joiners and lost nodes became metadata acceptors](bugs/membership/acceptors-that-cannot-vote.md)
 - [Logged batches were refused beside a dead joiner](bugs/membership/batch-skips-demotion.md)
 - [The simulator demanded a write that a handover had to withhold](bugs/membership/checker-assumed-raised-grace.md)
+- [A node in a crash loop was never excluded](bugs/membership/crash-loop-never-excluded.md)
 - [`decommission` waited forever after an early cancellation](bugs/membership/decommission-cancelled-early.md)
 - [`decommission` succeeded while the node still held its ranges](bugs/membership/decommission-new-address.md)
 - [`decommission --host A B` removed A too](bugs/membership/decommission-removes-host.md)
@@ -461,7 +466,7 @@
 - [A node that returned from a partition repaired every read](bugs/replication/healed-node-repairs-every-read.md)
 - [Hedged reads keep a disk's queue long](bugs/replication/hedges-feed-disk-queue.md)
 - [One imported row makes a peer compare a whole backlog again](bugs/replication/import-repeats-backlog-scan.md)
-- [A returned joiner and three provisional rebuilds wait for each other](bugs/replication/joiner-waits-for-provisional-rebuilds.md)
+- [A returned joiner and three provisional rebuilds waited for each other](bugs/replication/joiner-waits-for-provisional-rebuilds.md)
 - [Large rows delay repair (open)](bugs/replication/large-rows-delay-repair.md)
 - [One large value made a scan of a small table take minutes](bugs/replication/large-value-slows-scan.md)
 - [After lowering the factor to one, a drop did not wait for the three current replicas](bugs/replication/lowered-factor-skips-adoption.md)
