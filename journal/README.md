@@ -569,6 +569,7 @@
 
 - [Compaction beside large values wrote thousands of tiny files](bugs/storage/compaction-tiny-files.md)
 - [A bad sector in an unfinished file stops the node](bugs/storage/damaged-output-stops-node.md)
+- [Writes grew a row beyond what a read accepts](bugs/storage/grown-row-unreadable.md)
 - [A background thread suspends a shard through the index cache's lock](bugs/storage/index-cache-lock-suspends-loops.md)
 - [One SELECT behind many range tombstones stopped every replica](bugs/storage/range-tombstone-read.md)
 - [Range deletes made a partition unreadable](bugs/storage/range-tombstones-unreadable.md)

@@ -3,7 +3,7 @@
 ## Problem
 
 A driver repeats a delete after a timeout, and the first attempt can arrive [after later increments](../bugs/counters/repeated-delete-removes-later-increments.md).
-Java and Python repeat the timestamp. Node.js and gocql read the clock for each attempt. The promise is that a delete removes the increments that were
+Python repeats the timestamp. Node.js and gocql read the clock for each attempt, and so does Java unless the statement has one. The promise is that a delete removes the increments that were
 acknowledged before it began, and keeps those that began after its acknowledgement, whatever the clocks.
 
 ## Options
@@ -21,12 +21,12 @@ These were compared by reasoning. Only the chosen one was built.
 
 ## Deletes below other deletes
 
-A model-run test found that [a delete could remove half of a statement](../bugs/counters/delete-splits-statement.md). These options were compared by reasoning, and the first and the last were built.
+A model-run test found that [a delete could remove half of a statement](../bugs/counters/delete-splits-statement.md). These options were compared by reasoning, and the chosen ones were built.
 
 | Option | Verdict |
 |---|---|
 | **Refuse a delete that is not above a stored tombstone inside its scope** | Chosen. It needs no further read, but misses a tombstone that another writer stores after the delete's reads |
-| Give all cells of a statement one timestamp if one of them is above a recent tombstone | Complete. But a static counter would gain a cell of 35 bytes for each row that is deleted and incremented, until a fold 15 minutes later: 31 MB at 1,000 rows per second |
+| **Give all cells of a statement one timestamp if one of them is above a recent tombstone** | First rejected, and [chosen last](../bugs/counters/overlapping-deletes-split-statement.md#two-writers), since nothing cheaper was complete. A static counter gains a cell of 35 bytes for each row that is deleted and incremented, until a fold 15 minutes later |
 | Read again after the write, and raise the tombstone | A late attempt would then remove later increments |
 | Write an intent before the reads, above which every statement opens its cells | Complete, but it needs a new kind of atom and a second synced write for each delete |
 | **Send all deletes of a partition through one writer** | Chosen as well. It helps only while the coordinators agree about the writer, but [the bug needed no fault](../bugs/counters/overlapping-deletes-split-statement.md) |
@@ -43,6 +43,8 @@ a busy counter always has an increment that is later than the delete's timestamp
 | **Refuse if every selected cell began after the delete's timestamp** | Chosen. A repetition with a new timestamp then succeeds. The cell stores its first update time |
 | Write nothing new whenever the read shows no cell | An increment at ONE that the read has missed would survive a later delete |
 | **Write nothing new if the delete also began before the first was written** | Chosen. One writer runs the attempts back to back, which would have made this race likely |
+| Shorten the 30 s of the refusal again | Impossible without the old loss. A late speculative attempt and a new delete by a client with a slow clock send the same bytes after the same history. The first must keep the increments, and the second must remove them, so only a refusal is right for both |
+| **Refuse no such delete of the Python driver** | Chosen. Its attempts share their timestamp, so a later one is a new delete. The update carries one more bit, under `SHARED_DELETE_TIMESTAMPS` |
 
 ## Slow clients
 
@@ -52,8 +54,7 @@ Using the node's time for every delete that is older than 20 s would have let a 
 
 ## What remains
 
-- While coordinators disagree about the writer, as when it is paused, two overlapping deletes can split a concurrent statement. The narrower one must have the later timestamp, and be written after the other's reads.
-- With a raised `cql.max_timestamp_lag` or in `import_mode`, two such writers can raise attempts that are over 3 minutes old to different timestamps. The raise must depend on the node's time, since the
+- With a raised `cql.max_timestamp_lag` or in `import_mode`, two writers, as while the common one is paused, can raise attempts that are over 3 minutes old to different timestamps. The raise must depend on the node's time, since the
   lag is unknown, so only consensus could make them agree. Refusing around each multiple would refuse a client with that constant lag for good. Raising only as far as the stored cells
   splits a concurrent statement.
 - With the same settings, an attempt whose timestamp is over an hour old is a new delete if it arrives a write window after the first. Without that limit, a client whose clock is years behind could delete a counter only once.
@@ -65,8 +66,8 @@ Using the node's time for every delete that is older than 20 s would have let a 
   If the counter has an increment from before the attempt, the new delete must remove its cell, and with it any later increment in that cell. So it is refused only within 1 s of the first write.
   If the attempt reads before an increment and writes after it, a new delete would have to cover the cell of an increment at ONE, which looks the same. Such clients must give the delete one timestamp.
 - A request without a default timestamp gets one from its coordinator, so each of its attempts is a new delete.
-- A delete that a writer has not seen can cover one cell of a statement and not another, if they were opened at different times. It takes an increment without a quorum, or a delete
-  with an unknown outcome. Giving all cells of a statement one timestamp would open a cell of a static counter for every row.
+- A delete that a writer has not seen can cover one cell of a statement and not another, if they were opened at different times. It takes two increments without a quorum, or a delete
+  with an unknown outcome that stays unseen for longer than cells are backdated. A new cell for each increment without a quorum would grow without bound in an outage.
 
 ## Wrong clocks
 

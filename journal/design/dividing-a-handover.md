@@ -29,12 +29,14 @@ handover alone can tell them apart. These options were compared by reasoning, an
 The mark does not say how old the lost atoms were, so the cut is above the write. A spread of one microsecond is not marked, since each replacement of a collection has it. Instead, a
 backdated partition is never cut just below an atom.
 
+A write that a node of protocol version 5 has coordinated has no mark, and so could appear in part. Every write from before the upgrade to version 6 now counts as marked. A partition with a backdated write
+then withholds those too, as e44a114f did. `dividesNoPartitionWhileCoordinatorsMayNotMarkMixedWrites` tests that.
+
 ## What remains
 
 - A node that was cut off for longer than the grace period withholds the atoms below the purge horizon. Take two histories in which it writes a cell, and in one of which the members later delete
   that cell and purge the tombstone. Afterwards all disks are equal, and the cell must appear in one history and not in the other. Only keeping every tombstone until the node returns would
   separate them. Most removed nodes never do, and a removal is how an operator lets purging resume. `handsOverWriteOfNodeThatWasCutOffForLongerThanTheGracePeriod` is expected to fail.
-- A write that a node of protocol version 5 has coordinated has no mark, and one in 64 has a false one. The first can appear in part, and the second is withheld with the older writes.
 - The slices of a large partition ignore the marks unless an atom and the watermark are half a grace period old. A batch can then appear in part until the next slice arrives.
   Otherwise one such batch would keep back every partition with 32 MiB of older writes.
 - Over 32 MiB of writes with one timestamp, or over 262,144 of them in such a partition, cannot be divided, and stay behind with all older ones.

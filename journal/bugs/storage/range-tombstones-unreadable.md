@@ -26,12 +26,12 @@ The digest now accepts a tombstone that any part of the earlier pass had, since 
 **Tombstones over one key** that reach further than the newest of them still failed the read. If more than 8 MiB cover the first key, a fourth pass now ends the window after 8 MiB of them have ended.
 Those that reach further span the whole window, so only their newest is returned. Ending the window with the newest tombstone would be simpler, but takes one part per tombstone.
 
-**Still open.** A row is limited: no replica knows its size when it
+**Large rows,** whose sets and maps [can now be read in parts](grown-row-unreadable.md). A row is limited: no replica knows its size when it
 admits a write, since concurrent writes through other replicas add to it, and refusing them after the fact would stop convergence. Selecting other columns, and
 deleting elements or the row, work at any size: a map of 150 MiB was replaced with one node down, and then repaired.
 
 **Failed attempt.** A build with messages of 256 MiB and without the limits on results read that map at 70 and 100 MiB, in 2.4 to 3.6 s, and timed out at 150 MiB. It only moves the limit,
-lets one read exceed the memory budget, and sends frames that b18cc03 refuses. A fix needs reads of a collection in parts, which CQL here lacks.
+lets one read exceed the memory budget, and sends frames that b18cc03 refuses. A fix needs reads of a collection in parts.
 
 **Why no check of writes can keep this limit.** Let a read accept a row of up to L bytes, and let a client be allowed to write such a row. Cut two replicas apart, and let a client on each side add
 different elements of 0.6 L at ONE. Neither side can tell that from a run in which the other client does not exist, so both must acknowledge. The merged row has 1.2 L, and dropping elements would lose

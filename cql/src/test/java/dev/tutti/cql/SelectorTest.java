@@ -7,6 +7,7 @@ import com.datastax.oss.protocol.internal.request.Query;
 import com.datastax.oss.protocol.internal.response.result.Rows;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -50,6 +51,28 @@ class SelectorTest {
             (text)(ascii)'a' FROM t LIMIT 1                                  | 'a'
             """)
     void computesSelectors(String query, String expectedRows) {
+        assertThat(String.join(", ", client.select("SELECT " + query))).isEqualTo(expectedRows);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            m[500], m[502..503] FROM g WHERE k = 1                      | 'v500' {502:'v502',503:'v503'}
+            m[998..], u.y FROM g WHERE k = 1                            | {998:'v998',999:'v999'} 2
+            k, m[2000..] FROM g WHERE k IN (1, 2)                       | 1 null
+            d[1.5] FROM g WHERE k = 1                                   | 1.50
+            m[7], count(m) FROM g WHERE k = 1                           | 'v7' 1
+            m[7] FROM g WHERE k = 1 AND m[900] = 'v900' ALLOW FILTERING | 'v7'
+            """)
+    void selectsElementsOfLargeCollections(String query, String expectedRows) {
+        client.run(
+                "CREATE TYPE point (x text, y int)",
+                "CREATE TABLE g (k int PRIMARY KEY, m map<int, text>, d set<decimal>, u point)",
+                "UPDATE g SET d = d + {1.50, 1." + "1".repeat(2_000) + "}, u.x = '" + "x".repeat(20_000)
+                        + "', u.y = 2 WHERE k = 1",
+                IntStream.range(0, 1_000)
+                        .mapToObj(key -> key + ": 'v" + key + "'")
+                        .collect(Collectors.joining(", ", "UPDATE g SET m = m + {", "} WHERE k = 1")));
+
         assertThat(String.join(", ", client.select("SELECT " + query))).isEqualTo(expectedRows);
     }
 

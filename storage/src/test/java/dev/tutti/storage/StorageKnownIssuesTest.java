@@ -11,12 +11,19 @@ import static dev.tutti.storage.TestMutations.createSlice;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.data.AtomCursor;
 import dev.tutti.core.data.Atoms;
+import dev.tutti.core.data.ElementSlice;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.RowKeys;
 import dev.tutti.testkit.junit.ExpectedFailure;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -24,6 +31,8 @@ import org.junit.jupiter.api.Test;
 
 /** The issues of memory and disk space in docs/reference/known-issues.md. */
 class StorageKnownIssuesTest {
+    private static final int GROWN_ELEMENT_COUNT = 65;
+    private static final int GROWN_ELEMENT_BYTES = 1 << 20;
     private static final PartitionKey KEY = createKey(0);
     private static final StorageSettings SMALL_SETTINGS = new StorageSettings(
             RANGE_COUNT, 1 << 20, 4096, 64 << 10, 1024, 32 << 10, 4 << 20, 1 << 20, 0, 192 << 10, 1_000_000_000);
@@ -32,16 +41,47 @@ class StorageKnownIssuesTest {
 
     private final SplittableRandom random = new SplittableRandom(1);
 
+    /** The elements of a list have no keys by which a statement could select a slice. */
     @Test
     @ExpectedFailure("size of the refused result")
-    void readsRowThatWritesHaveGrown() {
-        var fixture = new EngineFixture(1, LARGE_SETTINGS);
-        IntStream.range(0, 65).forEach(index -> fixture.write(createElement(index, new byte[1 << 20])));
+    void readsListThatWritesHaveGrown() {
+        EngineFixture fixture = growRowBeyondReadLimit();
 
         assertThat(fixture.await(fixture.startRead(EngineFixture.createFullRead(KEY)))
                         .oversizeBytes())
                 .as("size of the refused result")
                 .isZero();
+    }
+
+    @Test
+    void readsRowThatWritesHaveGrown() {
+        EngineFixture fixture = growRowBeyondReadLimit();
+
+        var indexes = new ArrayList<Integer>();
+        for (int first = 0; first < GROWN_ELEMENT_COUNT; first += 30) {
+            ReadCommand command = EngineFixture.createFullRead(KEY)
+                    .withElementSlices(
+                            List.of(new ElementSlice(COLLECTION_COLUMN_ID, createPath(first), createPath(first + 29))));
+            for (RowCursor row = new RowCursor()
+                            .reset(fixture.await(fixture.startRead(command)).rows());
+                    row.next(); ) {
+                for (AtomCursor atom = new AtomCursor().reset(row); atom.next(); ) {
+                    if (atom.valueLength() == GROWN_ELEMENT_BYTES) {
+                        indexes.add(Bytes.getInt(atom.array(), atom.pathOffset()));
+                    }
+                }
+            }
+        }
+
+        assertThat(indexes)
+                .isEqualTo(IntStream.range(0, GROWN_ELEMENT_COUNT).boxed().toList());
+    }
+
+    private static EngineFixture growRowBeyondReadLimit() {
+        var fixture = new EngineFixture(1, LARGE_SETTINGS);
+        IntStream.range(0, GROWN_ELEMENT_COUNT)
+                .forEach(index -> fixture.write(createElement(index, new byte[GROWN_ELEMENT_BYTES])));
+        return fixture;
     }
 
     @Test
@@ -94,8 +134,12 @@ class StorageKnownIssuesTest {
         }
     }
 
+    private static byte[] createPath(int index) {
+        return new ByteWriter().writeInt(index).toByteArray();
+    }
+
     private static Mutation createElement(int index, byte[] value) {
-        byte[] path = new ByteWriter().writeInt(index).toByteArray();
+        byte[] path = createPath(index);
         return createMutation(
                 KEY,
                 createRowKey(0),

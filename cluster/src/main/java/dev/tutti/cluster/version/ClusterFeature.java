@@ -36,6 +36,12 @@ public enum ClusterFeature {
     HASHES_WITHOUT_EXPIRY(6),
     /** A read request may have only a partition key, and then asks only for the replica's summary. */
     SUMMARY_REQUESTS(6),
+    /** A read may select only some cells of a multi-cell column. */
+    ELEMENT_SLICES(6),
+    /** An update of counters says whether its driver gives all attempts one timestamp. */
+    SHARED_DELETE_TIMESTAMPS(6),
+    /** Every coordinator gives a write with mixed timestamps a reserved HLC time. */
+    MARKED_MIXED_WRITES(6),
 
     /** Purging waits for the entries of logged batches, so a replay may write timestamps of any age. */
     UNLIMITED_BATCH_REPLAYS(6),

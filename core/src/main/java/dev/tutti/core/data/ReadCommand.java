@@ -1,11 +1,13 @@
 package dev.tutti.core.data;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  *     replica's compaction erases at another time
  * @param unselectedColumnMask has the bit of each column, by its id modulo 64, whose large values are returned empty.
  *     Their atoms remain as far as they decide whether a row exists; see {@link ReadResult#rows}.
+ * @param elementSlices at most one per column, whose cells outside it count as unselected
  * @param lastKeyColumnId cells of columns up to this one only restate a row's key, and do not make it exist. The
  *     coordinator sets it, and {@link #writeTo} leaves it out.
  * @param reservedBytes what the caller has reserved for the result. A replica refuses a larger one and reports its size.
@@ -41,6 +44,7 @@ public record ReadCommand(
         @JsonProperty("hashedStamp") long hashedHlcTime,
         boolean omitsExpiryFromHash,
         long unselectedColumnMask,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ElementSlice> elementSlices,
         int lastKeyColumnId,
         int reservedBytes,
         int workLimitBytes) {
@@ -52,6 +56,11 @@ public record ReadCommand(
 
     private static final int IS_REVERSED = 1;
     private static final int OMITS_EXPIRY_FROM_HASH = 2;
+    private static final int HAS_ELEMENT_SLICES = 4;
+
+    public ReadCommand {
+        elementSlices = Objects.requireNonNullElse(elementSlices, List.of());
+    }
 
     public ReadCommand(PartitionKey key, List<RowSlice> slices, boolean isReversed, int liveRowLimit, long nowSeconds) {
         this(key, slices, isReversed, liveRowLimit, nowSeconds, 0);
@@ -95,6 +104,7 @@ public record ReadCommand(
                 Long.MIN_VALUE,
                 false,
                 unselectedColumnMask,
+                List.of(),
                 0,
                 reservedBytes,
                 workLimitBytes);
@@ -102,11 +112,35 @@ public record ReadCommand(
 
     /** Returns whether a result has the current atom with an empty value in place of its own. */
     boolean omitsValue(AtomCursor atom) {
-        return atom.valueLength() >= MIN_OMITTED_VALUE_BYTES && isUnselected(atom.columnId());
+        return atom.valueLength() >= MIN_OMITTED_VALUE_BYTES && isUnselected(atom);
     }
 
     public boolean isUnselected(int columnId) {
         return (unselectedColumnMask & (1L << columnId)) != 0;
+    }
+
+    /** Returns whether the current atom has an unselected column, or lies outside the slice of its column. */
+    public boolean isUnselected(AtomCursor atom) {
+        return isUnselected(atom.columnId()) || isOutsideElementSlice(atom);
+    }
+
+    public boolean isOutsideElementSlice(AtomCursor atom) {
+        ElementSlice slice = findElementSlice(atom.columnId());
+        return slice != null && slice.excludesAtom(atom);
+    }
+
+    @Nullable
+    ElementSlice findElementSlice(int columnId) {
+        for (int index = 0; index < elementSlices.size(); index++) {
+            if (elementSlices.get(index).columnId() == columnId) {
+                return elementSlices.get(index);
+            }
+        }
+        return null;
+    }
+
+    public boolean selectsAllAtoms() {
+        return unselectedColumnMask == 0 && elementSlices.isEmpty();
     }
 
     /** Returns the least selected column at or above columnId, or {@link Integer#MAX_VALUE}. */
@@ -173,12 +207,24 @@ public record ReadCommand(
                 newHashedHlcTime,
                 newOmitsExpiryFromHash,
                 unselectedColumnMask,
+                elementSlices,
                 lastKeyColumnId,
                 reservedBytes,
                 workLimitBytes);
     }
 
     public ReadCommand withColumns(long newUnselectedColumnMask, int newLastKeyColumnId) {
+        return withSelection(newUnselectedColumnMask, elementSlices, newLastKeyColumnId);
+    }
+
+    public ReadCommand withElementSlices(List<ElementSlice> newElementSlices) {
+        return newElementSlices.equals(elementSlices)
+                ? this
+                : withSelection(unselectedColumnMask, newElementSlices, lastKeyColumnId);
+    }
+
+    private ReadCommand withSelection(
+            long newUnselectedColumnMask, List<ElementSlice> newElementSlices, int newLastKeyColumnId) {
         return new ReadCommand(
                 key,
                 slices,
@@ -190,6 +236,7 @@ public record ReadCommand(
                 hashedHlcTime,
                 omitsExpiryFromHash,
                 newUnselectedColumnMask,
+                newElementSlices,
                 newLastKeyColumnId,
                 reservedBytes,
                 workLimitBytes);
@@ -207,6 +254,7 @@ public record ReadCommand(
                 hashedHlcTime,
                 omitsExpiryFromHash,
                 unselectedColumnMask,
+                elementSlices,
                 lastKeyColumnId,
                 reservedBytes,
                 workLimitBytes);
@@ -245,6 +293,7 @@ public record ReadCommand(
                 hashedHlcTime,
                 omitsExpiryFromHash,
                 unselectedColumnMask,
+                elementSlices,
                 lastKeyColumnId,
                 newReservedBytes,
                 newWorkLimitBytes);
@@ -318,14 +367,27 @@ public record ReadCommand(
         for (int index = 0; index < hiddenColumnIds.size(); index++) {
             output.writeVarInt(hiddenColumnIds.get(index));
         }
-        output.writeByte((isReversed ? IS_REVERSED : 0) | (omitsExpiryFromHash ? OMITS_EXPIRY_FROM_HASH : 0))
+        output.writeByte((isReversed ? IS_REVERSED : 0)
+                        | (omitsExpiryFromHash ? OMITS_EXPIRY_FROM_HASH : 0)
+                        | (elementSlices.isEmpty() ? 0 : HAS_ELEMENT_SLICES))
                 .writeVarInt(liveRowLimit)
                 .writeLong(nowSeconds)
                 .writeLong(repairedHlcTime)
                 .writeLong(hashedHlcTime)
-                .writeLong(unselectedColumnMask)
-                .writeVarInt(reservedBytes)
-                .writeVarInt(workLimitBytes);
+                .writeLong(unselectedColumnMask);
+        if (!elementSlices.isEmpty()) {
+            output.writeVarInt(elementSlices.size());
+            elementSlices.forEach(slice -> slice.writeTo(output));
+        }
+        output.writeVarInt(reservedBytes).writeVarInt(workLimitBytes);
+    }
+
+    private static List<ElementSlice> readElementSlices(ByteReader input) {
+        var elementSlices = new ArrayList<ElementSlice>();
+        for (int count = input.readVarInt(); count > 0; count--) {
+            elementSlices.add(ElementSlice.readFrom(input));
+        }
+        return elementSlices;
     }
 
     public static ReadCommand readFrom(ByteReader input) {
@@ -352,6 +414,7 @@ public record ReadCommand(
                 input.readLong(),
                 (flags & OMITS_EXPIRY_FROM_HASH) != 0,
                 input.readLong(),
+                (flags & HAS_ELEMENT_SLICES) == 0 ? List.of() : readElementSlices(input),
                 0,
                 input.readVarInt(),
                 input.readVarInt());

@@ -50,6 +50,7 @@ public final class ReadResultBuilder {
     private ReadCommand command = new ReadCommand(PartitionKey.of(0, Bytes.EMPTY), List.of(), false, 0, 0);
     private @Nullable FragmentSource fragments;
     private boolean hasHiddenColumns;
+    private boolean hasElementSlices;
     private boolean omitsRemovedElements;
     private int workFactor;
     private int maxUnselectedBytes;
@@ -64,6 +65,7 @@ public final class ReadResultBuilder {
     private boolean isRowLive;
     private boolean isRowProven;
     private boolean isRowPartial;
+    private boolean isPastElementSlice;
     private boolean hasRemovedElement;
     private long unselectedBytes;
     private long headerLength;
@@ -95,6 +97,7 @@ public final class ReadResultBuilder {
         droppedBytes = 0;
         command = newCommand;
         hasHiddenColumns = !command.hiddenColumnIds().isEmpty();
+        hasElementSlices = !command.elementSlices().isEmpty();
         omitsRemovedElements = command.omitsRemovedElements();
         maxRemovedElementTimestamp = 0;
         workFactor = Math.ceilDiv(command.workLimitBytes(), MAX_RESULT_BYTES);
@@ -276,7 +279,7 @@ public final class ReadResultBuilder {
     }
 
     private boolean appendVisibleAtoms(RowCursor row) {
-        if (row.isFragment() || hasHiddenColumns || omitsRemovedElements || mayBePartial(row)) {
+        if (row.isFragment() || hasHiddenColumns || hasElementSlices || omitsRemovedElements || mayBePartial(row)) {
             return rewriteRow(row);
         }
         boolean isLive = false;
@@ -354,10 +357,13 @@ public final class ReadResultBuilder {
 
     /** Appends or omits the current atom and perhaps some that follow it, and returns whether a further one remains. */
     private boolean rewriteAtoms(long keyHash) {
-        boolean isUnselected = command.isUnselected(atom.columnId());
+        ElementSlice slice = hasElementSlices ? command.findElementSlice(atom.columnId()) : null;
+        boolean isUnselected = command.isUnselected(atom.columnId()) || (slice != null && slice.excludesAtom(atom));
         if (!isPresent(atom) || (isRowPartial && isUnselected)) {
-            return atom.nextColumnOrTimes();
+            isPastElementSlice = slice != null && slice.endsBefore(atom);
+            return (slice == null || isPastElementSlice) ? atom.nextColumnOrTimes() : atom.next();
         }
+        isPastElementSlice = false;
         if (isOmitted(atom)) {
             omittedHash += command.hashesAtom(atom) ? command.computeOmittedHash(atom, keyHash) : 0;
             return atom.next();
@@ -378,7 +384,7 @@ public final class ReadResultBuilder {
         }
         isRowLive |= atom.isLive(command.nowSeconds());
         isRowProven = isRowProven || command.provesExistence(atom);
-        if (!isUnselected && isRowProven) {
+        if (!isUnselected && isRowProven && slice == null) {
             return run.addPlainCells(atom, deletionTimestamp, null, writer);
         }
         unselectedBytes += isUnselected ? RowFragments.measureAtom(atom) : 0;
@@ -403,7 +409,9 @@ public final class ReadResultBuilder {
             dropOutputIfOversize();
             writer.beginRow(entry);
         }
-        int columnId = atom.columnId() + (command.hiddenColumnIds().contains(atom.columnId()) ? 1 : 0);
+        boolean isColumnFinished = (isRowPartial && isPastElementSlice)
+                || command.hiddenColumnIds().contains(atom.columnId());
+        int columnId = atom.columnId() + (isColumnFinished ? 1 : 0);
         return getSizeBytes() > MAX_ANSWER_BYTES
                 ? null
                 : fragments.nextFragment(

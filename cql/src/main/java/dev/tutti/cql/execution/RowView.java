@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.BiConsumer;
 import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reusable cursor over the live rows of a read result, which copies column values to a response without creating
@@ -57,6 +58,10 @@ public final class RowView {
     private Column[] clustering = {};
     private byte[] partitionKey = Bytes.EMPTY;
     private byte[] rows = Bytes.EMPTY;
+
+    /** The command, if it has element slices. The rows may have some cells outside them, without their values. */
+    private @Nullable ReadCommand slicedCommand;
+
     private int lastKeyColumnId;
     private long nowSeconds;
     private boolean isReversed;
@@ -93,6 +98,7 @@ public final class RowView {
         }
         partitionKey = command.key().bytes();
         rows = newRows;
+        slicedCommand = command.elementSlices().isEmpty() ? null : command;
         nowSeconds = command.nowSeconds();
         isReversed = command.isReversed();
         locatePartitionKey(table.getPartitionKey());
@@ -404,7 +410,9 @@ public final class RowView {
     /** Moves to the column's next live cell and returns whether there is one. */
     public boolean nextCell(Column column) {
         while (atom.nextFromColumn(column.id()) && atom.columnId() <= column.id()) {
-            if (atom.columnId() == column.id() && atom.isLive(nowSeconds)) {
+            if (atom.columnId() == column.id()
+                    && atom.isLive(nowSeconds)
+                    && (slicedCommand == null || !slicedCommand.isOutsideElementSlice(atom))) {
                 return true;
             }
         }

@@ -71,14 +71,15 @@ final class PartitionCursor implements RequestCallback<ReadResult> {
                 ? Math.max(page.collector.getCapacity(), ReadTemplate.MIN_FILTERED_ROW_LIMIT)
                 : Math.min(page.collector.getCapacity(), template.partitionRowLimit());
         command = new ReadCommand(
-                key,
-                template.slices(),
-                template.isReversed(),
-                rowLimit,
-                page.attempt.getNowSeconds(),
-                page.collector.selection.unselectedColumnMask(),
-                page.store.getReadLimitBytes(),
-                isSentFirst ? getPageReadBytes() : ReadResultBuilder.MAX_RESULT_BYTES);
+                        key,
+                        template.slices(),
+                        template.isReversed(),
+                        rowLimit,
+                        page.attempt.getNowSeconds(),
+                        page.collector.selection.unselectedColumnMask(),
+                        page.store.getReadLimitBytes(),
+                        isSentFirst ? getPageReadBytes() : ReadResultBuilder.MAX_RESULT_BYTES)
+                .withElementSlices(page.collector.elementSlices);
     }
 
     /** Returns the {@link ReadCommand#workLimitBytes} that may fill a page. */

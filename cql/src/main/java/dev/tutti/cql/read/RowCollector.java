@@ -1,6 +1,7 @@
 package dev.tutti.cql.read;
 
 import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.data.ElementSlice;
 import dev.tutti.cql.execution.RowView;
 import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.protocol.CqlException;
@@ -22,6 +23,7 @@ abstract sealed class RowCollector {
 
     final StatementAttempt attempt;
     final Selection selection;
+    final List<ElementSlice> elementSlices;
     final RowView row;
     final int maxPageBytes;
     private @Nullable ByteWriter buffer;
@@ -37,6 +39,7 @@ abstract sealed class RowCollector {
     RowCollector(StatementAttempt attempt, Selection selection) {
         this.attempt = attempt;
         this.selection = selection;
+        elementSlices = selection.evaluateElementSlices(attempt);
         row = attempt.getShard().getRowView();
         maxPageBytes = attempt.getShard().getSettings().maxPageBytes();
     }

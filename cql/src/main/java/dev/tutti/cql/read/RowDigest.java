@@ -42,7 +42,7 @@ record RowDigest(long rowHash, long staticHash) {
         long hash = 0;
         for (boolean hasMarker = false; atom.next(); ) {
             // Behind a live marker, unselected cells do not even decide whether the row exists.
-            hash += hasMarker && command.isUnselected(atom.columnId()) ? 0 : atom.computeHash(keyHash);
+            hash += hasMarker && command.isUnselected(atom) ? 0 : atom.computeHash(keyHash);
             hasMarker |= atom.columnId() == Atoms.ROW_MARKER_COLUMN && atom.isLive(command.nowSeconds());
         }
         return hash;
@@ -55,7 +55,7 @@ record RowDigest(long rowHash, long staticHash) {
         while (atom.next()) {
             if (atom.isLive(command.nowSeconds())) {
                 isLive = true;
-                cellHash += command.isUnselected(atom.columnId()) ? 0 : atom.computeHash(0);
+                cellHash += command.isUnselected(atom) ? 0 : atom.computeHash(0);
             }
         }
         return isLive ? Bytes.combineHashes(cellHash, 1) : 0;

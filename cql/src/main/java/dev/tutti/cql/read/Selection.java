@@ -2,8 +2,10 @@ package dev.tutti.cql.read;
 
 import dev.tutti.cluster.metadata.ColumnKind;
 import dev.tutti.cluster.metadata.TypeMetadata;
+import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.data.ElementSlice;
 import dev.tutti.cql.execution.ColumnSpec;
 import dev.tutti.cql.execution.ResultMemory;
 import dev.tutti.cql.execution.ResultMetadata;
@@ -18,6 +20,8 @@ import dev.tutti.cql.schema.Column;
 import dev.tutti.cql.schema.Table;
 import dev.tutti.cql.schema.TableDefinition;
 import dev.tutti.cql.term.Accumulator;
+import dev.tutti.cql.term.ColumnReferences;
+import dev.tutti.cql.term.ColumnReferences.PartialReference;
 import dev.tutti.cql.term.JsonTerms;
 import dev.tutti.cql.term.Term;
 import dev.tutti.cql.term.TermCompiler;
@@ -26,7 +30,6 @@ import dev.tutti.cql.types.CqlType;
 import dev.tutti.cql.types.NativeType;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -40,6 +43,7 @@ import java.util.stream.Stream;
  * @param hasAggregateFunction whether a selector calls one; with GROUP BY there may be accumulators without
  * @param cellColumnIds per term, the id of the column if the term is just a column of one cell, else {@link #COMPUTED}
  * @param referencedColumns the table's columns that the terms read
+ * @param partialReferences those to the columns of which the statement reads only some cells
  * @param unselectedColumnMask see {@link dev.tutti.core.data.ReadCommand}
  */
 record Selection(
@@ -50,19 +54,20 @@ record Selection(
         int[] cellColumnIds,
         ResultMetadata metadata,
         Set<Column> referencedColumns,
+        List<PartialReference> partialReferences,
         long unselectedColumnMask) {
     private static final int COMPUTED = -1;
     private static final int MAX_SELECTOR_COUNT = 2 * TableDefinition.MAX_COLUMN_COUNT;
 
     static Selection compile(TermCompiler compiler, SelectContext select) {
         Table table = compiler.getTable();
-        var referencedColumns = new LinkedHashSet<Column>();
+        var references = new ColumnReferences();
         var selectors = new ArrayList<TypedTerm>();
         var accumulators = new ArrayList<Accumulator>();
         boolean hasAggregateFunction =
                 select.selector().stream().anyMatch(selector -> TermCompiler.containsAggregate(selector.expression()));
         TermCompiler selectorCompiler = compiler.createSelectorCompiler(
-                referencedColumns, hasAggregateFunction || select.GROUP() != null ? accumulators : null);
+                references, hasAggregateFunction || select.GROUP() != null ? accumulators : null);
         if (select.star != null) {
             table.getColumns().forEach(column -> selectors.add(selectorCompiler.compileColumn(column)));
         }
@@ -75,6 +80,7 @@ record Selection(
         if (selectors.size() > MAX_SELECTOR_COUNT) {
             throw CqlException.limitExceeded("Selector count", selectors.size(), MAX_SELECTOR_COUNT);
         }
+        Set<Column> referencedColumns = references.getColumns();
         List<TypedTerm> results = select.JSON() == null
                 ? selectors
                 : List.of(new TypedTerm(JsonTerms.createRowEncoder(selectors), NativeType.TEXT, JsonTerms.COLUMN_NAME));
@@ -90,6 +96,7 @@ record Selection(
                                 .toList(),
                         computeVersion(table, referencedColumns, selectors, select.star != null)),
                 referencedColumns,
+                references.listPartialReferences(),
                 computeUnselectedMask(referencedColumns));
     }
 
@@ -97,7 +104,24 @@ record Selection(
     Selection withReadColumns(Collection<Column> columns) {
         long mask = unselectedColumnMask & computeUnselectedMask(columns);
         return new Selection(
-                terms, variables, accumulators, hasAggregateFunction, cellColumnIds, metadata, referencedColumns, mask);
+                terms,
+                variables,
+                accumulators,
+                hasAggregateFunction,
+                cellColumnIds,
+                metadata,
+                referencedColumns,
+                partialReferences.stream()
+                        .filter(reference -> !columns.contains(reference.column()))
+                        .toList(),
+                mask);
+    }
+
+    /** Returns the {@link dev.tutti.core.data.ReadCommand#elementSlices} of the statement's reads. */
+    List<ElementSlice> evaluateElementSlices(StatementAttempt attempt) {
+        return partialReferences.isEmpty() || !attempt.getPlannedMetadata().isEnabled(ClusterFeature.ELEMENT_SLICES)
+                ? List.of()
+                : ColumnReferences.evaluateSlices(partialReferences, attempt);
     }
 
     private static long computeUnselectedMask(Collection<Column> referencedColumns) {

@@ -61,7 +61,7 @@ final class ElementTerms {
         }
     }
 
-    private static byte[] encodeKey(StatementAttempt attempt, CollectionType type, byte[] key) {
+    static byte[] encodeKey(StatementAttempt attempt, CollectionType type, byte[] key) {
         byte[] orderedKey = type.getKeyType().toOrderedBytes(key);
         attempt.getBudget().addWork(orderedKey.length);
         return orderedKey;

@@ -46,7 +46,7 @@ public final class TermCompiler {
     private final CompilationBudget budget;
 
     /** Collects the columns that selectors refer to; null where columns are not allowed. */
-    private final @Nullable Set<Column> referencedColumns;
+    private final @Nullable ColumnReferences referencedColumns;
 
     /** Collects the aggregates of a SELECT that has any, or GROUP BY; null where aggregates are not allowed. */
     private final @Nullable List<Accumulator> accumulators;
@@ -62,7 +62,7 @@ public final class TermCompiler {
             Table table,
             Variables variables,
             CompilationBudget budget,
-            @Nullable Set<Column> referencedColumns,
+            @Nullable ColumnReferences referencedColumns,
             @Nullable List<Accumulator> accumulators) {
         this.accumulators = accumulators;
         this.budget = budget;
@@ -77,7 +77,7 @@ public final class TermCompiler {
      * @param aggregates null unless the selectors aggregate. Then terms read only the results of the accumulators that
      *     are added to it, each as the {@link Term.DerivedValue} at its index.
      */
-    public TermCompiler createSelectorCompiler(Set<Column> columns, @Nullable List<Accumulator> aggregates) {
+    public TermCompiler createSelectorCompiler(ColumnReferences columns, @Nullable List<Accumulator> aggregates) {
         return new TermCompiler(table, variables, budget, columns, aggregates);
     }
 
@@ -110,7 +110,11 @@ public final class TermCompiler {
 
     /** Compiles a selector that is just column. Requires {@link #createSelectorCompiler}. */
     public TypedTerm compileColumn(Column column) {
-        Objects.requireNonNull(referencedColumns).add(column);
+        Objects.requireNonNull(referencedColumns).addColumn(column);
+        return createColumnTerm(column);
+    }
+
+    private TypedTerm createColumnTerm(Column column) {
         return new TypedTerm(readFromRow(new Term.ColumnValue(column)), column.type(), column.name());
     }
 
@@ -191,11 +195,16 @@ public final class TermCompiler {
             throw CqlException.limitExceeded(
                     "Nesting depth", reference.accessors.size(), StatementParser.MAX_NESTING_DEPTH);
         }
-        TypedTerm term = compileColumn(table.requireColumn(Syntax.getName(reference.name)));
-        for (AccessorContext accessor : reference.accessors) {
+        Column column = table.requireColumn(Syntax.getName(reference.name));
+        TypedTerm term = reference.accessors.isEmpty() ? compileColumn(column) : createColumnTerm(column);
+        for (int index = 0; index < reference.accessors.size(); index++) {
+            AccessorContext accessor = reference.accessors.get(index);
             term = accessor.field == null
                     ? selectElements(term, accessor)
                     : selectField(term, Syntax.getName(accessor.field));
+            if (index == 0) {
+                referencedColumns.addAccessor(column, term.term());
+            }
         }
         return term;
     }

@@ -1,6 +1,7 @@
 package dev.tutti.cql.write;
 
 import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
@@ -281,7 +282,10 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
     }
 
     private void forwardCounterUpdate(Mutation mutation) {
-        ForwardedStatement statement = new CounterUpdate(consistency, mutation.rows())
+        boolean attemptsShareTimestamp = attempt.getSession().repeatsAnyStatement()
+                && attempt.getOptions().timestampMicros() != QueryOptions.NO_TIMESTAMP
+                && attempt.getPlannedMetadata().isEnabled(ClusterFeature.SHARED_DELETE_TIMESTAMPS);
+        ForwardedStatement statement = new CounterUpdate(consistency, mutation.rows(), attemptsShareTimestamp)
                 .toStatement(mutation.key(), attempt.getPlannedMetadata().getEpoch());
         attempt.getDataService().forward(statement, 0, new RequestCallback<>() {
             @Override

@@ -81,7 +81,7 @@ final class LargePartitionHandover {
     }
 
     private long chooseCut(PartitionScanner scanner) throws StorageException {
-        var intervals = new WriteIntervals(MAX_TRACKED_WRITE_COUNT);
+        var intervals = new WriteIntervals(MAX_TRACKED_WRITE_COUNT, partition.unmarkedHlcTime());
         var atom = new AtomCursor();
         while (scanner.nextRow()) {
             long keyBytes = scanner.getRow().keyLength();

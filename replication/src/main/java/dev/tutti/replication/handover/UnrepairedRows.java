@@ -38,7 +38,7 @@ record UnrepairedRows(UnrepairedPartition partition, byte[] rows, boolean hasApp
         if (!partition.isDivisible()) {
             return null;
         }
-        var intervals = new WriteIntervals(Integer.MAX_VALUE);
+        var intervals = new WriteIntervals(Integer.MAX_VALUE, partition.unmarkedHlcTime());
         var atom = new AtomCursor();
         for (RowCursor row = new RowCursor().reset(rows); row.next(); ) {
             for (atom.reset(row); atom.next(); ) {

@@ -7,6 +7,7 @@ import dev.tutti.cluster.metadata.InternalTable;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.MemberHistory;
 import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.data.AtomCursor;
 import dev.tutti.core.data.PartitionKey;
@@ -117,7 +118,7 @@ final class UnrepairedScan implements AutoCloseable {
             }
             long watermark = requireNonNull(states.get(table.keyspaceId()))
                     .watermarks()[Tokens.getRange(key.token(), metadata.getRangeCount())];
-            var partition = new UnrepairedPartition(key, table, bound, watermark);
+            var partition = new UnrepairedPartition(key, table, bound, watermark, computeUnmarkedHlcTime());
             if (rows.length > MAX_PARTITION_BYTES) {
                 largePartitions.add(partition);
             } else {
@@ -131,6 +132,16 @@ final class UnrepairedScan implements AutoCloseable {
     @Override
     public void close() {
         scanner.close();
+    }
+
+    /** Returns the latest HLC time that a coordinator of protocol version 5 can have given. */
+    private long computeUnmarkedHlcTime() {
+        if (!metadata.isEnabled(ClusterFeature.MARKED_MIXED_WRITES)) {
+            return Long.MAX_VALUE;
+        }
+        // One epoch enables all features of a version.
+        long upgradeMicros = metadata.getCheckpoint().topology().listPathUpgradeMicros();
+        return upgradeMicros == 0 ? Long.MIN_VALUE : upgradeMicros;
     }
 
     private long findBound(TableMetadata table, PartitionKey key) {

@@ -29,6 +29,7 @@ final class WriteIntervals {
     }
 
     private final int maxWriteCount;
+    private final long unmarkedHlcTime;
     private final Long2ObjectHashMap<Interval> intervalsByHlcTime = new Long2ObjectHashMap<>();
 
     /** The highest timestamp of the writes that were discarded to keep maxWriteCount. */
@@ -37,13 +38,15 @@ final class WriteIntervals {
     private long minTimestamp = Long.MAX_VALUE;
     private long maxMixedTimestamp = NO_CUT;
 
-    WriteIntervals(int maxWriteCount) {
+    /** @param unmarkedHlcTime see {@link UnrepairedPartition} */
+    WriteIntervals(int maxWriteCount, long unmarkedHlcTime) {
+        this.unmarkedHlcTime = unmarkedHlcTime;
         this.maxWriteCount = maxWriteCount;
     }
 
     void addAtom(long hlcTime, long timestamp, long byteCount) {
         minTimestamp = Math.min(minTimestamp, timestamp);
-        if (HlcTimes.isMixedWrite(hlcTime)) {
+        if (hlcTime <= unmarkedHlcTime || HlcTimes.isMixedWrite(hlcTime)) {
             maxMixedTimestamp = Math.max(maxMixedTimestamp, timestamp);
         }
         Interval interval = intervalsByHlcTime.get(hlcTime);

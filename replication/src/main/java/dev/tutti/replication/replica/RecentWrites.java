@@ -133,7 +133,7 @@ final class RecentWrites {
 
     /** Returns rows as an answer to command shows them, if that may differ in more than which atoms it has. */
     private byte[] omitValues(byte[] rows, ReadCommand command) {
-        return command.unselectedColumnMask() == 0 || rows.length < ReadCommand.MIN_OMITTED_VALUE_BYTES
+        return command.selectsAllAtoms() || rows.length < ReadCommand.MIN_OMITTED_VALUE_BYTES
                 ? rows
                 : builder.get()
                         .build(command.selectPartition(command.key(), Integer.MAX_VALUE), rows)

@@ -23,9 +23,10 @@ public enum ReplicaStatus {
     STORAGE_FAILED("has a storage failure"),
     /** Never sent: the coordinator's verdict on a replica that it cannot reach. */
     UNREACHABLE("is unreachable"),
-    TOO_LARGE("has a row whose selected columns, or a partition whose range tombstones, exceed the limit of 63 MiB,"
-            + " or what its heap allows;"
-            + " select fewer columns or delete data"),
+    TOO_LARGE(
+            "has a row whose selected columns, or a partition whose range tombstones, exceed the limit of 63 MiB,"
+                    + " or what its heap allows;"
+                    + " select fewer columns, select a part of a set or map of one partition with m[first..last], or delete data"),
     /** The result is larger than the command's reservedBytes. The detail is its size. */
     EXCEEDS_RESERVATION("has a result for which no memory is reserved"),
     /** The detail is the highest ballot that the replica has promised. */

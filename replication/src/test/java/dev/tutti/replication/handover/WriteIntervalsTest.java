@@ -26,7 +26,7 @@ class WriteIntervalsTest {
         Collections.shuffle(remaining, random);
 
         while (!remaining.isEmpty()) {
-            var intervals = new WriteIntervals(maxWriteCount);
+            var intervals = new WriteIntervals(maxWriteCount, Long.MIN_VALUE);
             remaining.forEach(atom -> intervals.addAtom(atom.hlcTime(), atom.timestamp(), 1));
             long cut = intervals.findCut(WriteIntervals.NO_CUT, 40);
 
@@ -41,7 +41,7 @@ class WriteIntervalsTest {
 
     @Test
     void findsNoCutBetweenWritesWithOneTimestamp() {
-        var intervals = new WriteIntervals(4);
+        var intervals = new WriteIntervals(4, Long.MIN_VALUE);
         for (int write = 0; write < 10; write++) {
             intervals.addAtom(write, 7, 1);
         }

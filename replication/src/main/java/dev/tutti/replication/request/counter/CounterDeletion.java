@@ -34,6 +34,7 @@ final class CounterDeletion {
 
     private final byte[] updateRows;
     private final long requestTimestamp;
+    private final boolean attemptsShareTimestamp;
 
     // The extremes of the stored cells that the tombstones select.
     private long maxCellTimestamp = Long.MIN_VALUE;
@@ -52,7 +53,9 @@ final class CounterDeletion {
     /** The wall time at which those tombstones were last written. */
     private long previousWriteMicros = Long.MIN_VALUE;
 
-    CounterDeletion(byte[] updateRows, long requestTimestamp) {
+    /** @param attemptsShareTimestamp see {@link CounterUpdate} */
+    CounterDeletion(byte[] updateRows, long requestTimestamp, boolean attemptsShareTimestamp) {
+        this.attemptsShareTimestamp = attemptsShareTimestamp;
         this.updateRows = updateRows;
         this.requestTimestamp = requestTimestamp;
     }
@@ -206,7 +209,8 @@ final class CounterDeletion {
                 && !GracePolicy.isInFuture(maxTombstone, Math.max(wallMicros, requestTimestamp))) {
             return createRefusal("is not above that of a delete of some of its counters, " + maxTombstone);
         }
-        boolean mayBeSpeculative = previousTimestamp != Atoms.NO_DELETION
+        boolean mayBeSpeculative = !attemptsShareTimestamp
+                && previousTimestamp != Atoms.NO_DELETION
                 && previousTimestamp < timestamp
                 && (timestamp < Math.max(previousTimestamp, previousWriteMicros) + MAX_RESPONSE_DELAY_MICROS
                         || timestamp < minFirstUpdateMicros);

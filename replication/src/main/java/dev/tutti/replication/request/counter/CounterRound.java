@@ -158,11 +158,22 @@ final class CounterRound implements RequestCallback<WriteAcknowledgement>, Repli
         if (updateRows.length == 0 || updates.size() < previousCount) {
             updateRows = updates.size() == 1
                     ? updates.getFirst().update().rows()
-                    : CounterUpdate.sumRowLists(updates.stream()
-                            .map(pending -> pending.update().rows())
-                            .toList());
+                    : CounterUpdate.sumRowLists(listUpdateRows());
         }
         return writer.context.routes.getRoute(table.keyspaceId(), range);
+    }
+
+    private List<byte[]> listUpdateRows() {
+        return updates.stream().map(pending -> pending.update().rows()).toList();
+    }
+
+    private boolean hasMultiCellUpdate() {
+        for (int index = 0; index < updates.size(); index++) {
+            if (updates.get(index).summary().isMultiCell()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private ClusterClock getClock() {
@@ -179,7 +190,12 @@ final class CounterRound implements RequestCallback<WriteAcknowledgement>, Repli
     }
 
     private void readReplicas() {
-        deletion = hasDeletion ? new CounterDeletion(updateRows, findRequestTimestamp()) : null;
+        deletion = hasDeletion
+                ? new CounterDeletion(
+                        updateRows,
+                        findRequestTimestamp(),
+                        updates.getFirst().update().attemptsShareTimestamp())
+                : null;
         ReadCommand coveredRows = hasDeletion ? CounterRead.selectCoveredRows(key, updateRows) : null;
         (coveredRows == null ? new ReplicaRowsRead() : new CoveredRowsRead(coveredRows)).start();
     }
@@ -357,15 +373,15 @@ final class CounterRound implements RequestCallback<WriteAcknowledgement>, Repli
         }
         long openTimestamp = writer.timestamps.chooseOpenTimestamp(
                 table, range, hasQuorumRead, Math.max(time.wallMicros(), findRequestTimestamp()));
-        byte[] rows = writer.builder.buildRows(
-                updateRows,
-                storedRows,
-                new CounterRowBuilder.Parameters(
-                        CounterWriter.deriveWriterId(beginDelivery(route, minHlcDeadline), hasQuorumRead),
-                        Math.max(openTimestamp, minTimestamp),
-                        Math.max(clockMicros - writer.policy.getCellLifetimeMicros(), minTimestamp),
-                        foldTimestamp,
-                        deletionTimestamp));
+        var parameters = new CounterRowBuilder.Parameters(
+                CounterWriter.deriveWriterId(beginDelivery(route, minHlcDeadline), hasQuorumRead),
+                Math.max(openTimestamp, minTimestamp),
+                Math.max(clockMicros - writer.policy.getCellLifetimeMicros(), minTimestamp),
+                foldTimestamp,
+                deletionTimestamp);
+        byte[] rows = hasMultiCellUpdate()
+                ? writer.builder.buildWholeStatements(updateRows, listUpdateRows(), storedRows, parameters)
+                : writer.builder.buildRows(updateRows, storedRows, parameters);
         storedRows = Bytes.EMPTY;
         reservation.release();
         writer.recordResultBytes(key, maxResultBytes);
@@ -382,13 +398,11 @@ final class CounterRound implements RequestCallback<WriteAcknowledgement>, Repli
     /** Sets delivery, and returns the id under which the round writes. */
     private long beginDelivery(Route route, long minHlcDeadline) {
         boolean hasIncrement = false;
-        boolean hasMultiCellUpdate = false;
         for (int index = 0; index < updates.size(); index++) {
             hasIncrement |= updates.get(index).summary().incrementCount() > 0;
-            hasMultiCellUpdate |= updates.get(index).summary().isMultiCell();
         }
         delivery = hasIncrement
-                ? writer.unconfirmedWrites.createDelivery(key, range, route, writerId, hasMultiCellUpdate)
+                ? writer.unconfirmedWrites.createDelivery(key, range, route, writerId, hasMultiCellUpdate())
                 : null;
         return delivery == null
                 ? writerId

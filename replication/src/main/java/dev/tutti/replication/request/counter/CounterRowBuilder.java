@@ -7,6 +7,7 @@ import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.RowKeys;
 import dev.tutti.core.data.RowListWriter;
 import dev.tutti.core.data.RowMerger;
+import java.util.List;
 
 /**
  * Turns the rows of a {@link CounterUpdate} into the atoms that one writer stores, given the stored rows. It does no I/O.
@@ -37,6 +38,15 @@ public final class CounterRowBuilder {
     private final RowMerger merger = new RowMerger();
     private boolean hasStoredAtom;
     private long minTimestamp;
+
+    /** The extremes of {@link #writeIncrement}'s floor in the last build. */
+    private long minFloor;
+
+    private long maxFloor;
+
+    /** The least floor of every increment in the running build. */
+    private long sharedFloor;
+
     private long openedCellCount;
     private long foldedCellCount;
 
@@ -47,6 +57,36 @@ public final class CounterRowBuilder {
 
     /** @param storedRows the partition's header and the rows of updateRows, with their tombstones */
     public byte[] buildRows(byte[] updateRows, byte[] storedRows, Parameters parameters) {
+        return buildRows(updateRows, storedRows, parameters, parameters.openTimestamp());
+    }
+
+    /**
+     * Like {@link #buildRows}, for rows that are the sum of statements. If stored tombstones would put the cells of one of those at
+     * different timestamps, all cells get the highest. A concurrent delete could otherwise lie between them.
+     */
+    byte[] buildWholeStatements(byte[] updateRows, List<byte[]> statements, byte[] storedRows, Parameters parameters) {
+        long previousOpenedCount = openedCellCount;
+        long previousFoldedCount = foldedCellCount;
+        byte[] rows = buildRows(updateRows, storedRows, parameters);
+        if (minFloor >= maxFloor) {
+            return rows;
+        }
+        long highestFloor = maxFloor;
+        boolean hasUnevenStatement = false;
+        for (int index = 0; index < statements.size() && !hasUnevenStatement; index++) {
+            var _ = buildRows(statements.get(index), storedRows, parameters);
+            hasUnevenStatement = minFloor < maxFloor;
+        }
+        openedCellCount = previousOpenedCount;
+        foldedCellCount = previousFoldedCount;
+        return buildRows(
+                updateRows, storedRows, parameters, hasUnevenStatement ? highestFloor : parameters.openTimestamp());
+    }
+
+    private byte[] buildRows(byte[] updateRows, byte[] storedRows, Parameters parameters, long newSharedFloor) {
+        sharedFloor = newSharedFloor;
+        minFloor = Long.MAX_VALUE;
+        maxFloor = Long.MIN_VALUE;
         output.output().clear();
         keyCells.output().clear();
         tombstones.clear();
@@ -132,7 +172,10 @@ public final class CounterRowBuilder {
         keyCells.endRow();
     }
 
-    /** Writes the cell that takes the current increment, after a fold if one is due, and returns its timestamp. */
+    /**
+     * Writes the cell that takes the current increment, after a fold if one is due, and returns its timestamp. The <i>floor</i> is
+     * the timestamp that a new cell would get. No delete in flight is below openTimestamp, so up to there any own cell serves as well.
+     */
     private long writeIncrement(long rowDeletionTimestamp, Parameters parameters) {
         int columnId = updateAtom.columnId();
         long deletionTimestamp = rowDeletionTimestamp;
@@ -154,7 +197,9 @@ public final class CounterRowBuilder {
                 oldUpdateMicros = Math.max(oldUpdateMicros, CounterCells.getUpdateMicros(storedAtom));
                 oldSum += CounterCells.getSum(storedAtom);
             } else if (CounterCells.getWriterId(storedAtom) == parameters.writerId()
-                    && storedAtom.timestamp() >= parameters.minOpenTimestamp()) {
+                    && storedAtom.timestamp() >= parameters.minOpenTimestamp()
+                    && Math.max(storedAtom.timestamp(), parameters.openTimestamp())
+                            == Math.max(sharedFloor, deletionTimestamp + 1)) {
                 timestamp = storedAtom.timestamp();
                 updateMicros = CounterCells.getUpdateMicros(storedAtom);
                 sum = CounterCells.getSum(storedAtom);
@@ -173,9 +218,12 @@ public final class CounterRowBuilder {
                     oldSum,
                     CounterCells.NO_FIRST_UPDATE);
         }
+        long floor = Math.max(sharedFloor, deletionTimestamp + 1);
+        minFloor = Math.min(minFloor, floor);
+        maxFloor = Math.max(maxFloor, floor);
         if (timestamp == Long.MIN_VALUE) {
             openedCellCount++;
-            timestamp = Math.max(parameters.openTimestamp(), deletionTimestamp + 1);
+            timestamp = floor;
             if (CounterDeletion.mayHaveSpeculativeAttempt(deletionTimestamp, updateAtom.timestamp())) {
                 firstUpdateMicros = updateAtom.timestamp();
             }

@@ -19,9 +19,18 @@ import java.util.List;
  * @param rows a row list whose atoms share the request's timestamp. Tombstones keep it, and a cell stores it as its update time. A cell with a path, which is empty,
  *     is an increment by its value of 8 bytes. A cell without one restates a clustering value. A tombstone also deletes
  *     the increments beside it.
+ * @param attemptsShareTimestamp whether the driver gives every attempt of the request the same timestamp. That needs
+ *     {@link dev.tutti.cluster.version.ClusterFeature#SHARED_DELETE_TIMESTAMPS}.
  */
-public record CounterUpdate(ConsistencyLevel consistency, byte[] rows) {
+public record CounterUpdate(ConsistencyLevel consistency, byte[] rows, boolean attemptsShareTimestamp) {
     private static final ConsistencyLevel[] LEVELS = ConsistencyLevel.values();
+
+    /** A bit of the byte that has the consistency level. */
+    private static final int ATTEMPTS_SHARE_TIMESTAMP = 0x40;
+
+    public CounterUpdate(ConsistencyLevel consistency, byte[] rows) {
+        this(consistency, rows, false);
+    }
 
     /** Returns the rows that have the effect of all rowLists together. */
     public static byte[] sumRowLists(List<byte[]> rowLists) {
@@ -35,17 +44,19 @@ public record CounterUpdate(ConsistencyLevel consistency, byte[] rows) {
     /** The deletes of a partition go to one writer, so that each reads the tombstones of those before it. */
     public ForwardedStatement toStatement(PartitionKey key, long plannedEpoch) {
         byte[] body = new ByteWriter(1 + rows.length)
-                .writeByte(consistency.ordinal())
+                .writeByte(consistency.ordinal() | (attemptsShareTimestamp ? ATTEMPTS_SHARE_TIMESTAMP : 0))
                 .writeBytes(rows)
                 .array();
         return new ForwardedStatement(ForwardedStatement.Kind.COUNTER_UPDATE, key, plannedEpoch, body, hasDeletion());
     }
 
     public static CounterUpdate decodeBody(byte[] body) {
-        if (body.length < 2 || body[0] < 0 || body[0] >= LEVELS.length) {
+        int ordinal = body.length < 2 ? -1 : body[0] & ~ATTEMPTS_SHARE_TIMESTAMP;
+        if (ordinal < 0 || ordinal >= LEVELS.length) {
             throw new MalformedDataException("invalid counter update of " + body.length + " bytes");
         }
-        return new CounterUpdate(LEVELS[body[0]], Arrays.copyOfRange(body, 1, body.length));
+        return new CounterUpdate(
+                LEVELS[ordinal], Arrays.copyOfRange(body, 1, body.length), (body[0] & ATTEMPTS_SHARE_TIMESTAMP) != 0);
     }
 
     /** What the writer needs to know of an update's atoms. */

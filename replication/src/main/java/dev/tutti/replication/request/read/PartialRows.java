@@ -5,7 +5,7 @@ import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.RowCursor;
 
-/** Checks merges of answers that left out the rest of a row's unselected columns; see {@link ReadResult#rows}. */
+/** Checks merges of answers that left out the rest of a row's unselected atoms; see {@link ReadResult#rows}. */
 final class PartialRows {
     private PartialRows() {}
 
@@ -41,14 +41,14 @@ final class PartialRows {
     private static boolean isDecided(ReadCommand command, RowCursor partialRow, RowCursor mergedRow) {
         for (AtomCursor atom = new AtomCursor().reset(mergedRow); atom.next(); ) {
             if (atom.columnId() > command.lastKeyColumnId()
-                    && !command.isUnselected(atom.columnId())
+                    && !command.isUnselected(atom)
                     && atom.isLive(command.nowSeconds())) {
                 return true;
             }
         }
         for (AtomCursor proof = new AtomCursor().reset(mergedRow); proof.next(); ) {
             if (command.provesExistence(proof)) {
-                return !command.isUnselected(proof.columnId()) || hasUnselectedAtomFrom(command, partialRow, proof);
+                return !command.isUnselected(proof) || hasUnselectedAtomFrom(command, partialRow, proof);
             }
         }
         return false;
@@ -56,7 +56,7 @@ final class PartialRows {
 
     private static boolean hasUnselectedAtomFrom(ReadCommand command, RowCursor row, AtomCursor start) {
         for (AtomCursor atom = new AtomCursor().reset(row); atom.next(); ) {
-            if (command.isUnselected(atom.columnId()) && atom.compareCell(start) >= 0) {
+            if (command.isUnselected(atom) && atom.compareCell(start) >= 0) {
                 return true;
             }
         }

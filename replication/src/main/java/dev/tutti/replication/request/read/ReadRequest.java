@@ -21,6 +21,7 @@ import dev.tutti.replication.request.RequestFailure;
 import dev.tutti.replication.request.attempt.CoordinatedRequest;
 import dev.tutti.replication.request.clock.ExpiryGuard;
 import dev.tutti.replication.request.routing.Route;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -117,13 +118,14 @@ final class ReadRequest extends CoordinatedRequest<ReadResult> {
         // The watermark predates every answer, so each replica that answers has applied the tombstones it lets others
         // omit. A replica that is still bootstrapping may not have.
         long repairedHlcTime = route.isJoint ? Convergence.NO_WATERMARK : getWatermark(route);
-        long unselectedColumnMask = undecidedCount < MAX_UNDECIDED_COUNT ? command.unselectedColumnMask() : 0;
-        ReadCommand visible = command.withColumns(unselectedColumnMask, table.getLastKeyColumnId())
-                .withVisibility(
-                        table.droppedColumnIds(),
-                        repairedHlcTime,
-                        chooseHashedHlcTime(route, aliveMask, repairedHlcTime),
-                        context.shard.metadata().get().isEnabled(ClusterFeature.HASHES_WITHOUT_EXPIRY));
+        ReadCommand selection = undecidedCount < MAX_UNDECIDED_COUNT
+                ? command.withColumns(command.unselectedColumnMask(), table.getLastKeyColumnId())
+                : command.withColumns(0, table.getLastKeyColumnId()).withElementSlices(List.of());
+        ReadCommand visible = selection.withVisibility(
+                table.droppedColumnIds(),
+                repairedHlcTime,
+                chooseHashedHlcTime(route, aliveMask, repairedHlcTime),
+                context.shard.metadata().get().isEnabled(ClusterFeature.HASHES_WITHOUT_EXPIRY));
         if (binding != null && isBound) {
             RequestFailure violation = checkBinding(binding, route, aliveMask);
             if (violation != null) {

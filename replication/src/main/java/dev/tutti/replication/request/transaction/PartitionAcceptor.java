@@ -336,7 +336,7 @@ final class PartitionAcceptor {
             TableMetadata table = shard.metadata().get().getTable(command.key().tableId());
             // Only a read with unselected columns depends on the key's columns.
             read(
-                    table == null || command.unselectedColumnMask() == 0
+                    table == null || command.selectsAllAtoms()
                             ? command
                             : command.withColumns(command.unselectedColumnMask(), table.getLastKeyColumnId()));
         }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.AtomCursor;
 import dev.tutti.core.data.Atoms;
+import dev.tutti.core.data.ElementSlice;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -65,7 +67,12 @@ class PartialRowsTest {
         var reconciler = new Reconciler();
         int partialCount = 0;
         for (int index = 0; index < 50_000; index++) {
-            ReadCommand command = SELECT_NOTHING.withColumns(random.nextLong(), KEY_COLUMN_ID);
+            ReadCommand command = SELECT_NOTHING
+                    .withColumns(random.nextLong(), KEY_COLUMN_ID)
+                    .withElementSlices(IntStream.of(KEY_COLUMN_ID + 1, KEY_COLUMN_ID + 3)
+                            .filter(_ -> random.nextBoolean())
+                            .mapToObj(columnId -> new ElementSlice(columnId, createBound(random), createBound(random)))
+                            .toList());
             List<byte[]> copies = Stream.generate(() -> createRowWithKeyCells(random))
                     .limit(random.nextInt(1, 4))
                     .toList();
@@ -87,6 +94,10 @@ class PartialRowsTest {
         assertThat(partialCount).isGreaterThan(1_000);
     }
 
+    private static byte[] createBound(RandomGenerator random) {
+        return random.nextInt(4) == 0 ? Bytes.EMPTY : new byte[] {(byte) random.nextInt(3)};
+    }
+
     /** Returns what a client can learn: whether the row exists, and its selected live atoms. */
     private static Set<String> describeRow(ReadCommand command, byte[] rows) {
         var facts = new HashSet<String>();
@@ -96,7 +107,7 @@ class PartialRowsTest {
                 if (atom.isLive(0) && !isKey) {
                     facts.add("exists");
                 }
-                if (atom.isLive(0) && !command.isUnselected(atom.columnId())) {
+                if (atom.isLive(0) && !command.isUnselected(atom)) {
                     int path = atom.hasPath() ? atom.array()[atom.pathOffset()] : -1;
                     facts.add((isKey ? "key " : "value ") + atom.columnId() + " " + path + " " + atom.timestamp());
                 }

@@ -50,6 +50,21 @@ class RestoredWritesTest {
         requireRebuildWith(2, 3);
     }
 
+    /** The peer acknowledges no write before it has heard from a replica that can be pulled. */
+    @Test
+    void keepsWritesWhoseOnlyPeerHasRebooted() {
+        formCluster(2, LONG_GRACE_SECONDS);
+        restoreWithMarkerAfter(() -> {});
+        writeAlone(scenario.createValue(0, 1));
+
+        listPeers().forEach(peer -> peer.getMachine().losePower());
+        listPeers().forEach(SimulatedNode::start);
+        scenario.simulation.runFor(PROGRESS_TIMEOUT.dividedBy(2));
+
+        assertThat(scenario.cluster.findUnsettledState(0)).isEmpty();
+        requireRebuildWith(1);
+    }
+
     @Test
     void resumesHandoverAfterPowerLoss() {
         formCluster(3, LONG_GRACE_SECONDS);

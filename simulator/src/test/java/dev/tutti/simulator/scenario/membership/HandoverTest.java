@@ -379,6 +379,21 @@ class HandoverTest extends HandoverScenario {
         assertThat(scenario.readAtAll(key)).isNotEqualTo(List.of(3));
     }
 
+    /** Before the upgrade, the second write looks exactly like the rest of a batch whose backdated cell the first has superseded. */
+    @Test
+    void dividesNoPartitionWhileCoordinatorsMayNotMarkMixedWrites() {
+        formCluster(Layouts.createFixedLayout(4, 3, 30).withMaxProtocolVersion(5));
+        cutOffNode();
+        excludeNode(false);
+        writeThroughNode(scenario.createValue(0, 2));
+        scenario.simulation.runFor(Duration.ofSeconds(25));
+        writeThroughNode(scenario.createValue(1, 3));
+        scenario.simulation.runFor(Duration.ofSeconds(6));
+
+        assertThat(healAndAwaitExit().getResult()).isEqualTo(Result.PARTIAL);
+        assertThat(scenario.readAtAll(key)).isNotEqualTo(List.of(3));
+    }
+
     /** The older write arrives last, and the plain write above the batch depends on neither. */
     @Test
     void handsOverOnlyWritesAboveBatchWhoseBackdatedCellIsSupersededLater() {

@@ -130,13 +130,31 @@ class CounterAtomicityTest extends CounterScenario {
     }
 
     @Test
-    @ExpectedFailure("the statement")
     void keepsStatementWholeBesideOverlappingDeletesOfTwoWriters() {
         isForwardingBlocked = true;
 
         incrementBesideDeleteOfPartition(third, () -> deleteWithFastClock("DELETE FROM music.plays" + ROW));
 
         assertThat(readReplica(first, "n, total")).as("the statement").isIn(List.of(), List.of(1, 1));
+    }
+
+    /** The static counter has a cell above the row's tombstone by then, which the second statement must not use. */
+    @Test
+    void keepsLaterStatementOfAnotherRowWholeBesideOverlappingDeletes() {
+        isForwardingBlocked = true;
+
+        incrementBesideDeleteOfPartition(third, () -> {
+            deleteWithFastClock("DELETE FROM music.plays" + ROW);
+            execute(first, QUORUM, "UPDATE music.plays SET n += 1, total += 1" + ROW);
+            execute(first, QUORUM, "UPDATE music.plays SET m += 1, total += 1 WHERE k = 1 AND c = 2");
+        });
+
+        int total = execute(first, QUORUM, "SELECT DISTINCT total FROM music.plays WHERE k = 1")
+                .getFirst();
+        assertThat(execute(first, QUORUM, "SELECT sum(n), sum(m) FROM music.plays WHERE k = 1").stream()
+                        .mapToInt(Integer::intValue)
+                        .sum())
+                .isEqualTo(total);
     }
 
     private void deleteWithFastClock(String delete) {

@@ -13,7 +13,9 @@ import dev.tutti.core.data.Tokens;
 import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.simulator.statement.CqlClient;
 import dev.tutti.simulator.statement.CqlResponse;
+import dev.tutti.simulator.statement.FrontEnds;
 import dev.tutti.testkit.junit.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
@@ -21,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A delete of counters removes the increments before it and none after it, however late one of its attempts is. */
 class CounterDeleteTest extends CounterScenario {
@@ -133,6 +136,25 @@ class CounterDeleteTest extends CounterScenario {
         assertThat(awaitError(send(second, QUORUM, DELETE, timestamp))).isEmpty();
 
         assertThat(readConverged()).isIn(List.of(), List.of(2));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 1_100})
+    void refusesNoSecondDeleteOfDriverWhoseAttemptsShareTheirTimestamp(int delayMillis) {
+        CqlClient client = frontEnds.connect(second, 0, FrontEnds.ADMINISTRATOR, "DataStax Python Driver");
+        long firstTimestamp = scenario.getTimestamp();
+        assertThat(awaitError(client.execute(QUORUM, DELETE, firstTimestamp))).isEmpty();
+        scenario.simulation.runFor(Duration.ofMillis(delayMillis));
+        long timestamp = scenario.getTimestamp();
+        scenario.simulation.runFor(Duration.ofMillis(1));
+        increment(first, QUORUM, 1);
+
+        assertThat(awaitError(client.execute(QUORUM, DELETE, timestamp))).isEmpty();
+        increment(first, QUORUM, 2);
+        var _ = awaitError(client.execute(QUORUM, DELETE, firstTimestamp));
+        var _ = awaitError(client.execute(QUORUM, DELETE, timestamp));
+
+        assertThat(readConverged()).containsExactly(2);
     }
 
     @Test

@@ -73,15 +73,17 @@ class CounterScenarioTest extends CounterScenario {
     @Test
     void addsToNoEarlierCellWithoutQuorumRead() {
         increment(third, ALL, 1);
-        scenario.isolateNode(third);
-        scenario.simulation.runFor(Duration.ofMillis(500));
+        first.getMachine().killProcess();
+        second.getMachine().killProcess();
+        scenario.simulation.runFor(Duration.ofMillis(100));
 
         increment(third, ONE, 2);
         increment(third, ONE, 4);
 
-        assertThat(sumStatistics(CounterStatistics::openedCellCount)).isEqualTo(2);
-        scenario.simulation.getNetwork().heal();
+        first.start();
+        second.start();
         assertThat(readConverged()).containsExactly(7);
+        assertThat(sumStatistics(CounterStatistics::openedCellCount)).isEqualTo(2);
     }
 
     @ParameterizedTest
