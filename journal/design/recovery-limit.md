@@ -7,7 +7,7 @@ The last version extended itself by the pulls that it observed. A build that pul
 
 ## Options
 
-A probe recorded each step of about 1,400 seeds with slow disks, without a limit. Three correct steps took over 180 s or close to it, and the longest 342 s.
+A probe recorded each step of about 1,400 seeds with slow disks, without a limit. Two correct steps took over 180 s: 200 and 342 s.
 
 | Option | Verdict |
 |---|---|
