@@ -489,6 +489,7 @@
 
 ## bugs/schema
 
+- [A burst of TRUNCATE stopped the requests to other keyspaces](bugs/schema/concurrent-truncates-stop-cluster.md)
 - [A cut-off node acknowledged writes that a successful change had voided](bugs/schema/cut-off-node-old-schema.md)
 - [The output of DESCRIBE could not be run after ALTER](bugs/schema/describe-not-replayable.md)
 - [A repeated DROP IF EXISTS succeeded before the drop was in force](bugs/schema/drop-if-exists-not-in-force.md)
@@ -506,6 +507,7 @@
 ## bugs/security
 
 - [An ALTER KEYSPACE without effect needed no permission](bugs/security/alter-keyspace-without-permission.md)
+- [Only the expiry of a node's own certificate was checked](bugs/security/chain-expiry-unchecked.md)
 - [A client certificate could join the cluster](bugs/security/client-certificate-joins.md)
 - [A waiting node did not reread its credentials](bugs/security/credentials-not-reloaded.md)
 - [A connection got READY and was then closed](bugs/security/evicted-after-login.md)
@@ -517,7 +519,9 @@
 - [A node reloaded the certificate of another node](bugs/security/reload-foreign-certificate.md)
 - [The first attempt of a retried `GRANT` undid a later `REVOKE`](bugs/security/retried-grant-undoes-revoke.md)
 - [A dropped role received schema events, and refusals named internal rights](bugs/security/role-events-and-permission-names.md)
+- [A role without rights kept the administrator from shutting it out](bugs/security/role-prevents-own-removal.md)
 - [A client without a login made the logins of others fail](bugs/security/strangers-fail-logins.md)
+- [Schema statements in one keyspace refused the writes of all others](bugs/security/tenant-refuses-all-writes.md)
 
 ## bugs/snapshots
 

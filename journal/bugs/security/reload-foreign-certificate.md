@@ -6,7 +6,7 @@
 
 **Cause.** A reload checked only that the files parse and that the key matches. So it also adopted an expired certificate.
 
-**Fix.** The node warns and keeps its certificate if the new one has expired or, with internode TLS, fails its peers' check of the address and purpose. The issuer and the start of the validity remain unchecked.
+**Fix.** The node warns and keeps its certificate if the new one has expired or, with internode TLS, fails its peers' check of the address and purpose. [A later fix](chain-expiry-unchecked.md) added the issuer and the start of the validity.
 
 **Cost.** None.
 

@@ -36,6 +36,10 @@ public interface Authenticator {
     @Nullable
     String getAdministratorHash();
 
-    /** Returns a salted hash to store in cluster metadata: currentHash if password matches it, since another would end connections. */
-    CompletableFuture<String> hashPassword(String password, @Nullable String currentHash);
+    /**
+     * Returns a salted hash to store in cluster metadata: currentHash if password matches it, since another would end connections.
+     *
+     * @param clientRoleName the role that asks, whose hashes cannot displace those of other roles
+     */
+    CompletableFuture<String> hashPassword(String clientRoleName, String password, @Nullable String currentHash);
 }

@@ -144,7 +144,7 @@ final class TestNode implements Authenticator {
         if (roleName.equals(ADMINISTRATOR) && password.equals(administratorPassword)) {
             return CompletableFuture.completedFuture(LoginResult.ACCEPTED_AS_ADMINISTRATOR);
         }
-        return hashPassword(password, passwordHash)
+        return hashPassword(roleName, password, passwordHash)
                 .thenApply(hash -> hash.equals(passwordHash) ? LoginResult.ACCEPTED : LoginResult.REJECTED);
     }
 
@@ -154,7 +154,7 @@ final class TestNode implements Authenticator {
     }
 
     @Override
-    public CompletableFuture<String> hashPassword(String password, String currentHash) {
+    public CompletableFuture<String> hashPassword(String clientRoleName, String password, String currentHash) {
         CompletableFuture<String> hash =
                 nextHashGate.thenApply(_ -> currentHash != null && currentHash.endsWith("$" + password.hashCode())
                         ? currentHash

@@ -8,10 +8,14 @@ import dev.tutti.cluster.metadata.StatementRecord;
 import dev.tutti.core.bytes.Bytes;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,28 +29,56 @@ public final class StatementOrder {
 
     private final List<StatementRecord> records = new ArrayList<>();
 
-    /** The records, and the properties that the statement depends on without changing them. */
-    private final List<StatementRecord> checkedRecords;
+    /** The records, and the properties that the statement depends on without changing them, by each prefix of their paths. */
+    private final Map<List<String>, List<StatementRecord>> checkedRecordsByPrefix = new HashMap<>();
+
+    private final Map<List<String>, StatementRecord> removalsByPath = new HashMap<>();
 
     private final long timestampMicros;
     private final long maxConcurrentMicros;
     private final @Nullable Reason ignoredReason;
 
     /**
+     * @param roleName the role that runs the statement, or null
      * @param maxConcurrentMicros a statement with a higher timestamp is later than this one
      * @param ignoredReason the rejection that IF [NOT] EXISTS turns into success, or null
      */
     public StatementOrder(
-            MetadataChange change, long timestampMicros, long maxConcurrentMicros, @Nullable Reason ignoredReason) {
+            MetadataChange change,
+            @Nullable String roleName,
+            long timestampMicros,
+            long maxConcurrentMicros,
+            @Nullable Reason ignoredReason) {
         this.timestampMicros = timestampMicros;
         this.ignoredReason = ignoredReason;
         this.maxConcurrentMicros = maxConcurrentMicros;
         addProperties(change);
-        checkedRecords = new ArrayList<>(records);
+        records.forEach(this::addCheckedRecord);
+        if (change instanceof RoleChange.AlterRole alteration
+                && alteration.role().equals(roleName)) {
+            // Otherwise a role without any right could keep refusing the statements that shut it out.
+            records.replaceAll(record -> new StatementRecord(
+                    appendNames(List.of("own"), record.path().toArray(String[]::new)),
+                    false,
+                    record.valueHash(),
+                    timestampMicros));
+            records.forEach(this::addCheckedRecord);
+        }
         if (change instanceof SchemaChange.DropColumns drop) {
             // A later truncation has retired the timestamps of the writes that would refuse the drop.
-            checkedRecords.add(new StatementRecord(
+            addCheckedRecord(new StatementRecord(
                     ChangeScope.createRowsPath(drop.keyspace(), drop.table()), false, 0, timestampMicros));
+        }
+    }
+
+    private void addCheckedRecord(StatementRecord record) {
+        for (int length = 0; length <= record.path().size(); length++) {
+            checkedRecordsByPrefix
+                    .computeIfAbsent(record.path().subList(0, length), _ -> new ArrayList<>())
+                    .add(record);
+        }
+        if (record.isRemoval()) {
+            removalsByPath.put(record.path(), record);
         }
     }
 
@@ -139,8 +171,17 @@ public final class StatementOrder {
     public Optional<StatementRecord> findLaterRecord(List<StatementRecord> knownRecords) {
         return knownRecords.stream()
                 .filter(known -> known.timestampMicros() > maxConcurrentMicros
-                        && checkedRecords.stream().anyMatch(record -> record.conflictsWith(known)))
+                        && streamRelatedRecords(known.path()).anyMatch(record -> record.conflictsWith(known)))
                 .max(Comparator.comparingLong(StatementRecord::timestampMicros));
+    }
+
+    /** Returns the checked records at or below path, and the removals above it. No others can conflict with a record there. */
+    private Stream<StatementRecord> streamRelatedRecords(List<String> path) {
+        return Stream.concat(
+                checkedRecordsByPrefix.getOrDefault(path, List.of()).stream(),
+                IntStream.range(1, path.size())
+                        .mapToObj(length -> removalsByPath.get(path.subList(0, length)))
+                        .filter(Objects::nonNull));
     }
 
     /**
@@ -161,7 +202,7 @@ public final class StatementOrder {
         String cause = "its timestamp " + timestampMicros + " is not after " + later.timestampMicros()
                 + ", so it could undo a later change"
                 + (later.isFloor() ? "" : " of " + String.join(" ", later.path()));
-        throw knownRecords.containsAll(records)
+        throw new HashSet<>(knownRecords).containsAll(records)
                 ? new ChangeFailedException(
                         Reason.OUTCOME_UNKNOWN,
                         "an earlier attempt was applied, and this one was not applied again: " + cause)
@@ -193,7 +234,7 @@ public final class StatementOrder {
     Optional<RecordStatement> createChange(
             List<StatementRecord> knownRecords, @Nullable ChangeFailedException rejection) {
         boolean isSuccess = rejection == null || rejection.getReason() == ignoredReason;
-        return isSuccess && !knownRecords.containsAll(records)
+        return isSuccess && !new HashSet<>(knownRecords).containsAll(records)
                 ? Optional.of(new RecordStatement(List.copyOf(records)))
                 : Optional.empty();
     }

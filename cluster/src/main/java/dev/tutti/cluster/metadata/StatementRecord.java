@@ -7,8 +7,8 @@ import java.util.concurrent.TimeUnit;
  * The highest timestamp of the statements that have set or removed one property of the schema or roles. It orders a
  * statement that arrives late.
  *
- * @param path as in {@link PendingChange}. A record with the empty path is a floor: it replaces expired or missing records, and
- *     conflicts with every older statement. Only the floor of the removals also refuses writes.
+ * @param path as in {@link PendingChange}. A floor replaces expired or missing records below its path, and
+ *     conflicts with every older statement there. Only a floor of removals also refuses writes.
  * @param isRemoval whether the statements dropped, truncated or revoked the property, with everything below its path
  * @param valueHash of the value that was set, or 0 if the property only exists or not
  */
@@ -16,6 +16,9 @@ public record StatementRecord(List<String> path, boolean isRemoval, long valueHa
     public static final long RETENTION_MICROS = TimeUnit.MINUTES.toMicros(10);
 
     private static final int MAX_NAME_LENGTH = 64;
+
+    /** The valueHash of a floor whose path is not empty. */
+    private static final long FLOOR_HASH = Long.MIN_VALUE;
 
     public StatementRecord {
         path = shortenPath(path);
@@ -34,8 +37,13 @@ public record StatementRecord(List<String> path, boolean isRemoval, long valueHa
         return new StatementRecord(path, isRemoval, valueHash, newTimestampMicros);
     }
 
+    /** Returns the floor that replaces this record, for floorPath and everything below it. */
+    public StatementRecord toFloor(List<String> floorPath) {
+        return new StatementRecord(floorPath, isRemoval, floorPath.isEmpty() ? 0 : FLOOR_HASH, timestampMicros);
+    }
+
     public boolean isFloor() {
-        return path.isEmpty();
+        return path.isEmpty() || valueHash == FLOOR_HASH;
     }
 
     /** Returns the highest timestamp at which records remove path or an object that contains it, or {@link Long#MIN_VALUE}. */

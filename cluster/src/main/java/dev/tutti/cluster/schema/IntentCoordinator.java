@@ -152,17 +152,20 @@ final class IntentCoordinator {
     }
 
     private void monitorIntents() {
-        for (ChangeIntent intent : context.getMetadata().getIntents()) {
-            if (isResponsibleFor(intent) && monitoredIds.add(intent.id())) {
-                context.loop()
-                        .requireSuccess(context.loop()
-                                .delay(context.toNanos(OWNER_CHECK_INTERVALS))
-                                .thenCompose(_ -> endIfAbandoned(intent))
-                                .thenRun(() -> {
-                                    monitoredIds.remove(intent.id());
-                                    monitorIntents();
-                                }));
-            }
+        context.getMetadata().getIntents().forEach(this::monitorIntent);
+    }
+
+    private void monitorIntent(ChangeIntent intent) {
+        if (!monitoredIds.contains(intent.id()) && isResponsibleFor(intent)) {
+            monitoredIds.add(intent.id());
+            context.loop()
+                    .requireSuccess(context.loop()
+                            .delay(context.toNanos(OWNER_CHECK_INTERVALS))
+                            .thenCompose(_ -> endIfAbandoned(intent))
+                            .thenRun(() -> {
+                                monitoredIds.remove(intent.id());
+                                monitorIntent(intent);
+                            }));
         }
     }
 

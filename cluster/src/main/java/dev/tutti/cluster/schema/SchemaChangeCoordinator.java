@@ -56,6 +56,7 @@ public final class SchemaChangeCoordinator implements SchemaChangeService {
     private final EpochBroadcaster broadcaster;
     private final MetadataLease lease;
     private final StatementClock clock;
+    private final StatementQueue queue;
     private final EpochApplicationWaiter epochApplications;
     private final EpochApplicationConfirmer confirmer;
     private final WriteSurvey writeSurvey;
@@ -75,6 +76,7 @@ public final class SchemaChangeCoordinator implements SchemaChangeService {
         clock = new StatementClock(context::getNowNanos, context.time()::estimateWallMicros, context.intervalNanos());
         epochApplications = new EpochApplicationWaiter(context, broadcaster);
         confirmer = new EpochApplicationConfirmer(context, proposer, broadcaster, epochApplications);
+        queue = new StatementQueue(context);
         writeSurvey = new WriteSurvey(context, clock);
         intents = new IntentCoordinator(context, proposer);
         delegator = new StatementDelegator(
@@ -92,7 +94,10 @@ public final class SchemaChangeCoordinator implements SchemaChangeService {
 
     @Override
     public CompletableFuture<SchemaChangeOutcome> execute(SchemaStatement statement) {
-        return Futures.callOn(context.loop(), () -> new Execution(statement, true).start());
+        return Futures.callOn(context.loop(), () -> {
+            var execution = new Execution(statement, true);
+            return queue.submitStatement(statement.roleName(), execution::start, execution::refuseQueuedChange);
+        });
     }
 
     @Override
@@ -162,7 +167,8 @@ public final class SchemaChangeCoordinator implements SchemaChangeService {
             scope = ChangeScope.of(change);
             timestampMicros = clock.getTimestampMicros(clientMicros, earliestArrivalNanos);
             maxConcurrentMicros = timestampMicros + clock.getToleranceMicros(clientMicros, settings);
-            order = new StatementOrder(change, timestampMicros, maxConcurrentMicros, statement.ignoredReason());
+            order = new StatementOrder(
+                    change, statement.roleName(), timestampMicros, maxConcurrentMicros, statement.ignoredReason());
             wasDelayedAtStart = isDelayed();
         }
 
@@ -221,6 +227,13 @@ public final class SchemaChangeCoordinator implements SchemaChangeService {
             // The Java driver discards the message of Unavailable.
             LOGGER.warn("Refused a statement about {}. {}", scope.paths(), message);
             return refuseChange(new Unavailable(memberCount, memberCount - addresses.size(), message), message);
+        }
+
+        CompletableFuture<SchemaChangeOutcome> refuseQueuedChange() {
+            String message =
+                    "Nothing was changed: the statement timed out behind the other schema statements of its role, of which a node runs "
+                            + StatementQueue.MAX_RUNNING_COUNT + " at once";
+            return refuseChange(new Unavailable(1, 0, message), message);
         }
 
         private CompletableFuture<SchemaChangeOutcome> decideChange() {

@@ -92,7 +92,7 @@ public final class RoleStatements {
         return attempt -> {
             checkSuperuser(attempt, "create roles");
 
-            attempt.continueAfter(hashPassword(options, null), hash -> {
+            attempt.continueAfter(hashPassword(attempt, options, null), hash -> {
                 checkSuperuser(attempt, "create roles");
                 String stored = options.applyTo(Credentials.NONE, hash).encode();
                 var change = new RoleChange.CreateRole(
@@ -126,23 +126,26 @@ public final class RoleStatements {
             checkMayAlter(attempt, name, options);
 
             Role role = attempt.getPlannedMetadata().getRole(name);
-            attempt.continueAfter(hashPassword(options, Credentials.of(role).passwordHash()), hash -> {
-                // The client's role may have been dropped, replaced or demoted during the hashing.
-                checkMayAlter(attempt, name, options);
-                if (name.equals(attempt.getSession().getRoleName())) {
-                    hash.ifPresent(attempt.getSession()::acceptPasswordHash);
-                }
-                Credentials current = Credentials.of(
-                        attempt.getShard().getCluster().getMetadata().getRole(name));
-                boolean keepsCredentials = hash.isEmpty() && options.canLogIn() == null;
-                String stored =
-                        keepsCredentials ? null : options.applyTo(current, hash).encode();
-                String expected = keepsCredentials ? null : current.encode();
-                propose(
-                        attempt,
-                        new RoleChange.AlterRole(name, stored, options.isSuperuser(), expected, options.priority()),
-                        ignoredReason);
-            });
+            attempt.continueAfter(
+                    hashPassword(attempt, options, Credentials.of(role).passwordHash()), hash -> {
+                        // The client's role may have been dropped, replaced or demoted during the hashing.
+                        checkMayAlter(attempt, name, options);
+                        if (name.equals(attempt.getSession().getRoleName())) {
+                            hash.ifPresent(attempt.getSession()::acceptPasswordHash);
+                        }
+                        Credentials current = Credentials.of(
+                                attempt.getShard().getCluster().getMetadata().getRole(name));
+                        boolean keepsCredentials = hash.isEmpty() && options.canLogIn() == null;
+                        String stored = keepsCredentials
+                                ? null
+                                : options.applyTo(current, hash).encode();
+                        String expected = keepsCredentials ? null : current.encode();
+                        propose(
+                                attempt,
+                                new RoleChange.AlterRole(
+                                        name, stored, options.isSuperuser(), expected, options.priority()),
+                                ignoredReason);
+                    });
         };
     }
 
@@ -198,13 +201,14 @@ public final class RoleStatements {
                 .sorted(Comparator.comparing(Role::name));
     }
 
-    private CompletableFuture<Optional<String>> hashPassword(Options options, @Nullable String currentHash) {
+    private CompletableFuture<Optional<String>> hashPassword(
+            StatementAttempt attempt, Options options, @Nullable String currentHash) {
         String password = options.password();
         if (password == null) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
         return authenticator
-                .hashPassword(password, currentHash)
+                .hashPassword(String.valueOf(attempt.getSession().getRoleName()), password, currentHash)
                 .thenApply(Optional::of)
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(new CqlException(
                         ErrorCode.OVERLOADED,

@@ -124,10 +124,11 @@ public final class PasswordAuthenticator implements Authenticator {
     }
 
     @Override
-    public CompletableFuture<String> hashPassword(String password, @Nullable String currentHash) {
+    public CompletableFuture<String> hashPassword(
+            String clientRoleName, String password, @Nullable String currentHash) {
         return roleHashes.submitHashing(
                 "",
-                "",
+                clientRoleName,
                 () -> currentHash != null && PasswordHash.matches(password, currentHash)
                         ? currentHash
                         : PasswordHash.createHash(password, PasswordHash.CHOSEN_PASSWORD_ITERATIONS));

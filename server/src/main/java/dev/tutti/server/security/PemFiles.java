@@ -18,6 +18,7 @@ import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.ArrayList;
 import java.util.List;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 import org.bouncycastle.util.encoders.DecoderException;
 import org.bouncycastle.util.io.pem.PemObject;
@@ -45,19 +46,25 @@ public final class PemFiles {
     /** Returns a context for clients that trusts exactly the certificates in caFile. */
     public static SSLContext createClientContext(Path caFile) {
         try {
-            KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
-            trustStore.load(null, null);
-            for (X509Certificate certificate : parseCertificates(Files.readString(caFile))) {
-                trustStore.setCertificateEntry("ca-" + trustStore.size(), certificate);
-            }
-            TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-            trust.init(trustStore);
+
             SSLContext context = SSLContext.getInstance("TLS");
-            context.init(null, trust.getTrustManagers(), null);
+            context.init(null, createTrustManagers(parseCertificates(Files.readString(caFile))), null);
             return context;
         } catch (IOException | GeneralSecurityException e) {
             throw new ConfigurationException("cannot load the CA certificate " + caFile + ": " + e, e);
         }
+    }
+
+    static TrustManager[] createTrustManagers(List<X509Certificate> authorities)
+            throws IOException, GeneralSecurityException {
+        KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
+        trustStore.load(null, null);
+        for (X509Certificate certificate : authorities) {
+            trustStore.setCertificateEntry("ca-" + trustStore.size(), certificate);
+        }
+        TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        trust.init(trustStore);
+        return trust.getTrustManagers();
     }
 
     /** Returns at least one certificate. */

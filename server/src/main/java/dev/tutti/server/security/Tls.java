@@ -55,8 +55,10 @@ public final class Tls {
     private final @Nullable NodeCredentials credentials;
     private volatile @Nullable Contexts contexts;
 
-    /** The content of the files at the last attempt to load them. */
+    /** The content of the files when they were last loaded. Refused files are tried again, as they can become valid. */
     private String lastContent = "";
+
+    private String lastFailure = "";
 
     /** @throws ConfigurationException if the certificates cannot be loaded */
     public Tls(SecuritySettings settings) {
@@ -72,17 +74,22 @@ public final class Tls {
     }
 
     /** Uses changed certificate files for new connections. Invalid ones are logged and ignored. Blocks. */
-    public void reloadCertificates(String listenAddress) {
+    public synchronized void reloadCertificates(String listenAddress) {
         try {
             if (loadIfChanged(listenAddress)) {
                 LOGGER.info("Reloaded the TLS certificates");
             }
+            lastFailure = "";
         } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
-            LOGGER.warn("Keeping the previous TLS certificates, because the new ones are unusable: {}", e.toString());
+            if (!e.toString().equals(lastFailure)) {
+                lastFailure = e.toString();
+                LOGGER.warn(
+                        "Keeping the previous TLS certificates, because the new ones are unusable: {}", lastFailure);
+            }
         }
     }
 
-    /** Returns when the node's certificate expires; empty without credentials. */
+    /** Returns when the node's certificate or one of its issuers expires; empty without credentials. */
     public Optional<Instant> getCertificateExpiry() {
         return Optional.ofNullable(contexts).map(Contexts::expiry);
     }
@@ -179,15 +186,16 @@ public final class Tls {
                 : Optional.of("the certificate of " + address + " does not name that IP address");
     }
 
-    /** Only peers require the IP address; a client may verify a host name instead. */
-    private void checkRenewedCertificate(X509Certificate certificate, String address) throws CertificateException {
-        Instant expiry = certificate.getNotAfter().toInstant();
-        if (expiry.isBefore(Instant.now())) {
-            throw new CertificateException("the certificate of " + address + " expired at " + expiry);
-        }
-        Optional<String> mismatch = findCertificateMismatch(certificate, address);
-        if (settings.internodeTls() && mismatch.isPresent()) {
-            throw new CertificateException(mismatch.orElseThrow());
+    /** Only peers require the IP address and authorities; a client may verify a host name, and trust another CA. */
+    private void checkRenewedChain(List<X509Certificate> chain, List<X509Certificate> authorities, String address)
+            throws IOException, GeneralSecurityException {
+        CertificateChains.requireValidNow(chain);
+        if (settings.internodeTls()) {
+            Optional<String> mismatch = findCertificateMismatch(chain.getFirst(), address);
+            if (mismatch.isPresent()) {
+                throw new CertificateException(mismatch.orElseThrow());
+            }
+            CertificateChains.requireTrusted(chain, authorities);
         }
     }
 
@@ -201,11 +209,10 @@ public final class Tls {
         if (contexts != null && content.equals(lastContent)) {
             return false;
         }
-        lastContent = content;
         List<X509Certificate> authorities = PemFiles.parseCertificates(Files.readString(credentials.getCaFile()));
         PemFiles.Identity own = PemFiles.parseIdentity(identity);
         if (address != null) {
-            checkRenewedCertificate(own.chain().getFirst(), address);
+            checkRenewedChain(own.chain(), authorities, address);
         }
         contexts = new Contexts(
                 SslContextBuilder.forServer(own.key(), own.chain()).build(),
@@ -220,8 +227,9 @@ public final class Tls {
                         .endpointIdentificationAlgorithm("HTTPS")
                         .protocols("TLSv1.3")
                         .build(),
-                own.chain().getFirst().getNotAfter().toInstant(),
+                CertificateChains.findExpiry(own.chain(), authorities),
                 computeFingerprint(own.chain().getFirst()));
+        lastContent = content;
         return true;
     }
 }

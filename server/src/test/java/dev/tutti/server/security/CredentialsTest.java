@@ -15,12 +15,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CredentialsTest {
     private ClusterCredentials cluster;
@@ -93,9 +99,9 @@ class CredentialsTest {
     @Test
     void checksPasswordsOfRolesAndOfTheAdministrator() {
         var authenticator = new PasswordAuthenticator(node.directory());
-        String hash = authenticator.hashPassword("secret", null).join();
-        assertThat(authenticator.hashPassword("secret", hash).join()).isEqualTo(hash);
-        assertThat(authenticator.hashPassword("other", hash).join()).isNotEqualTo(hash);
+        String hash = authenticator.hashPassword("admin", "secret", null).join();
+        assertThat(authenticator.hashPassword("admin", "secret", hash).join()).isEqualTo(hash);
+        assertThat(authenticator.hashPassword("admin", "other", hash).join()).isNotEqualTo(hash);
 
         assertThat(authenticator
                         .checkPassword("app", "secret", hash, SECOND_ADDRESS)
@@ -149,6 +155,60 @@ class CredentialsTest {
         tls.reloadCertificates(FIRST_ADDRESS);
 
         assertThat(tls.getCertificateExpiry()).isEqualTo(expectedExpiry);
+    }
+
+    @Test
+    void reportsTheExpiryOfAnIntermediateCertificate() throws IOException, GeneralSecurityException {
+        var tls = new Tls(new SecuritySettings(node.directory(), true, false));
+        Instant expiry = Instant.now().plus(1, ChronoUnit.DAYS).truncatedTo(ChronoUnit.SECONDS);
+
+        TestCertificates.issueThroughIntermediate(cluster, FIRST_ADDRESS, Instant.EPOCH, expiry);
+        tls.reloadCertificates(FIRST_ADDRESS);
+
+        assertThat(tls.getCertificateExpiry()).contains(expiry);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-2, 1})
+    void keepsTheCertificateWhenItsIntermediateIsNotValidNow(int startDay)
+            throws IOException, GeneralSecurityException {
+        var tls = new Tls(new SecuritySettings(node.directory(), true, false));
+        var expectedExpiry = tls.getCertificateExpiry();
+        Instant start = Instant.now().plus(startDay, ChronoUnit.DAYS);
+
+        TestCertificates.issueThroughIntermediate(cluster, FIRST_ADDRESS, start, start.plus(1, ChronoUnit.DAYS));
+        tls.reloadCertificates(FIRST_ADDRESS);
+
+        assertThat(tls.getCertificateExpiry()).isEqualTo(expectedExpiry);
+    }
+
+    @Test
+    void loadsACertificateOfAnotherCaOnlyOnceThatIsTrusted(@TempDir Path otherDirectory)
+            throws IOException, GeneralSecurityException {
+        var tls = new Tls(new SecuritySettings(node.directory(), true, true));
+        var oldFingerprint = tls.findInternodeFingerprint();
+        NodeCredentials other = new ClusterCredentials(otherDirectory)
+                .generate(List.of(FIRST_ADDRESS))
+                .getFirst();
+
+        Files.writeString(node.getIdentityFile(), Files.readString(other.getIdentityFile()));
+        tls.reloadCertificates(FIRST_ADDRESS);
+        assertThat(tls.findInternodeFingerprint()).isEqualTo(oldFingerprint);
+
+        Files.writeString(node.getCaFile(), Files.readString(node.getCaFile()) + Files.readString(other.getCaFile()));
+        tls.reloadCertificates(FIRST_ADDRESS);
+        assertThat(tls.findInternodeFingerprint()).isNotEqualTo(oldFingerprint);
+    }
+
+    @Test
+    void hashesAPasswordWhileAnotherRoleFillsTheQueue() {
+        var authenticator = new PasswordAuthenticator(node.directory());
+        List<CompletableFuture<String>> hashes = IntStream.range(0, 2 * HashQueue.MAX_QUEUED_HASHES)
+                .mapToObj(_ -> authenticator.hashPassword("guest", "secret", null))
+                .toList();
+
+        assertThat(authenticator.hashPassword("admin", "other", null).join()).isNotEmpty();
+        assertThat(hashes).anyMatch(CompletableFuture::isCompletedExceptionally);
     }
 
     @Test

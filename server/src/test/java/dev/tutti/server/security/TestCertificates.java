@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
@@ -33,6 +34,30 @@ public final class TestCertificates {
         var expired =
                 new PemFiles.Identity(identity.key(), List.of(CertificateAuthority.sign(builder, identity.key())));
         Files.writeString(file, expired.formatCertificate() + expired.formatKey());
+    }
+
+    /** Gives the node a new certificate from an intermediate CA that is valid from start to expiry. */
+    static void issueThroughIntermediate(ClusterCredentials cluster, String address, Instant start, Instant expiry)
+            throws IOException, GeneralSecurityException {
+        PemFiles.Identity root = CertificateAuthority.load(
+                        cluster.getCaFile(), cluster.directory().resolve("ca-key.pem"))
+                .identity();
+        PemFiles.Identity template = CertificateAuthority.generate().identity();
+        X509Certificate unsigned = template.chain().getFirst();
+        var builder = new JcaX509v3CertificateBuilder(
+                        root.chain().getFirst(),
+                        unsigned.getSerialNumber(),
+                        Date.from(start),
+                        Date.from(expiry),
+                        unsigned.getSubjectX500Principal(),
+                        unsigned.getPublicKey())
+                .copyAndAddExtension(Extension.basicConstraints, true, unsigned);
+        var intermediate =
+                new PemFiles.Identity(template.key(), List.of(CertificateAuthority.sign(builder, root.key())));
+        PemFiles.Identity leaf = new CertificateAuthority(intermediate).issueCertificate(address, List.of());
+        Files.writeString(
+                cluster.getNode(address).getIdentityFile(),
+                leaf.formatCertificate() + intermediate.formatCertificate() + leaf.formatKey());
     }
 
     /** Replaces the node's certificate by one that names address, but allows only client authentication. */

@@ -116,7 +116,8 @@ public final class FrontEnds {
         }
 
         @Override
-        public CompletableFuture<String> hashPassword(String password, @Nullable String currentHash) {
+        public CompletableFuture<String> hashPassword(
+                String clientRoleName, String password, @Nullable String currentHash) {
             return CompletableFuture.completedFuture(password);
         }
     }
