@@ -81,6 +81,7 @@
 - [Reboots beside an excluded rack](design/reboots-beside-an-excluded-rack.md)
 - [The simulator's limit on a recovery](design/recovery-limit.md)
 - [Options rejected before the first line of code](design/rejected-options.md)
+- [Relaying messages around a broken link](design/relayed-messages.md)
 - [Detecting a driver's repetition of a statement](design/repeated-statements.md)
 - [Excluding an absent replica](design/replica-exclusion.md)
 - [The state of a replica](design/replica-state.md)
@@ -279,7 +280,7 @@
 - [A read of hidden rows started a second rebuild](bugs/disk-faults/hidden-partition-rebuilds-again.md)
 - [A hung disk and a new epoch stopped conditional statements](bugs/disk-faults/hung-disk-blocks-conditions.md)
 - [One hung disk stopped the increments of some counters](bugs/disk-faults/hung-disk-blocks-counters.md)
-- [Statements that still fail beside a hung disk or a broken link](bugs/disk-faults/hung-disk-remainders.md)
+- [Schema statements and some coordinators failed beside a hung disk or a broken link](bugs/disk-faults/hung-disk-remainders.md)
 - [`trust-disk` left intact blocks hidden](bugs/disk-faults/intact-block-stays-hidden.md)
 - [Deletes within a large partition freed no space on a full disk](bugs/disk-faults/large-partition-full-disk.md)
 - [A lowered factor kept a file with a corrupt trailer](bugs/disk-faults/lowered-factor-keeps-corrupt-trailer.md)
@@ -447,7 +448,7 @@
 ## bugs/replication
 
 - [A backdated batch stayed partial after a short outage](bugs/replication/backdated-batch-abandoned.md)
-- [An unfinished conditional write that outlives the grace period blocks its partition](bugs/replication/backdated-proposal-blocks-partition.md)
+- [An unfinished conditional write that outlived the grace period blocked its partition](bugs/replication/backdated-proposal-blocks-partition.md)
 - [Repeated pulls of one backlog exceed the simulator's limit](bugs/replication/backlog-pulls-exceed-deadline.md)
 - [Recent differences starved a range's backlog](bugs/replication/backlog-starved-by-recent-pulls.md)
 - [A replay abandoned a batch that its coordinator was starting](bugs/replication/batch-abandoned-while-started.md)
@@ -455,6 +456,7 @@
 - [A backlog of logged batches exhausted the heap](bugs/replication/batch-backlog-exhausts-heap.md)
 - [A logged batch at THREE could finish on a minority](bugs/replication/batch-finishes-on-minority.md)
 - [Replays of a large backlog of batches overload the replicas](bugs/replication/batch-replays-overload-replicas.md)
+- [A broken link between the two live replicas stopped increments and conditional statements](bugs/replication/broken-link-ends-quorum.md)
 - [Damage after a cancelled move left half of a write](bugs/replication/cancelled-source-tears-write.md)
 - [A catch-up over many deleted rows never ended](bugs/replication/catch-up-over-deleted-rows.md)
 - [Deleted rows of a cached wide partition returned after a purge](bugs/replication/deleted-rows-return.md)
@@ -476,6 +478,7 @@
 - [The purge fence fell behind earlier writes after a stop of all nodes](bugs/replication/purge-fence-recedes-after-stop.md)
 - [Three faults of the survey of logged batches](bugs/replication/purge-survey-regressions.md)
 - [With fewer nodes than the factor, quorums shrank while ranges moved](bugs/replication/quorum-shrinks-during-move.md)
+- [A read timed out although two replicas were running](bugs/replication/read-ignores-returned-replica.md)
 - [A failed read repair blamed a restart](bugs/replication/read-repair-failure-unnamed.md)
 - [A QUORUM read failed if its two replicas differed and had no link](bugs/replication/read-repair-needs-replica-link.md)
 - [Read repairs used up a full replica's reserve, and it stayed full](bugs/replication/read-repair-takes-reserve.md)

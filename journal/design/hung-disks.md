@@ -12,13 +12,15 @@ The simulator missed them, because it accepted any refusal or timeout during a f
 
 | Part | Rule |
 |---|---|
-| `DiskHealth` | The disk hangs while a running sync is older than 3 s and than `requests.timeout`. The status page, `ForwardingServer`, `MetadataLease` and the steps of snapshots all ask this class |
-| `DecidedEpoch` | If the latest decided epoch plans and routes as the stored one does, a coordinator puts it into its fences, and retains batches by it |
+| `DiskHealth` | The disk hangs once a running sync is older than 3 s and than `requests.timeout`, and until the syncs are fast again. The status page, `ForwardingServer`, `MetadataLease` and the steps of snapshots all ask this class |
+| The planning view | A coordinator plans, routes and fences by the latest decided epoch without storing it, if only batch retentions differ, or if its disk hangs and the routes are the same |
+| `StatementDelegator` | Another member executes a schema statement if this node's disk hangs, or if the statement needs a member that only this node cannot reach |
+| `OverrideGuard` | A member whose disk hangs counts for `TRUNCATE`. In exchange, a node that `trust-disk --not-restored` has confirmed waits for one proved or trusted peer |
 
-The probes still ask only whether a process answers. The node that has the fault refuses the work, so no peer keeps any state about it, and no message changes.
+The probes still ask only whether a process answers. The node that has the fault refuses the work, so no peer keeps any state about it.
 
 A fence with an epoch that is not stored is safe. The replicas check the fence against their own stored metadata, and cannot tell whether the coordinator has stored it.
-The only new duty of that epoch is to retain finished batches. `BatchExecution` reads the retentions from the decided epoch, which never goes back within a process and is at least
+`BatchExecution` reads the retentions from the planning view, which never goes back within a process and is at least
 that of any fence. A restart forgets the epoch, and ends the batches of that process too. Their replay passes the fences again.
 
 ## Options that lost
@@ -41,11 +43,36 @@ These were judged by reading. None was measured.
 The first version of `SustainedFaultTest` used the scenarios' probe interval of 200 ms. Without the fixes, only one statement failed in its two runs with schema changes:
 the wait for an epoch lasts four intervals, which then left time for the next replica. The test now uses the production interval, and has no new epoch in its first 15 s.
 
+## Planning by an epoch that is not stored
+
+At first the node refused its clients' statements after any schema change. Planning by the decided epoch seemed to need a second version of the metadata in the statement cache, the permission checks and the routes.
+It needs only a second view: `ClusterService.getPlanningView` returns the same service with other metadata. The CQL front end and the coordinators get that view, and replicas, acceptors and repair keep the stored one.
+That also replaced `DecidedEpoch` and the separate epoch of fences.
+
+| Option | Why not |
+|---|---|
+| Publish the epoch to the whole node | Replicas, purging and exclusions rely on a published epoch being durable |
+| Send the client's frames to another node | Sessions and prepared statements would have to move too |
+| Let the proposer of metadata work on unstored epochs | Each background proposer repeats its change until the stored epoch has it, and would decide epochs without end. Delegating a statement leaves `Proposer` as it is |
+
+## `TRUNCATE` beside a hung disk
+
+A member must not serve the old table again, even after a reboot. A full disk records that in the name of an empty file. A hung disk records nothing, and afterwards equals a disk that lost power.
+The marker covers a restart of the process. After a reboot the replicas serve nothing until peers confirm them, which brings the epoch. The one hole was `trust-disk --not-restored` beside a peer with an old image.
+
+| Option | Verdict |
+|---|---|
+| Keep refusing the statement | Breaks the promise that a quorum suffices |
+| Store the refusal at a majority of the peers | They already have the epoch itself. The hole is the case in which none of them runs |
+| Accept the hole | In simulation, the node returned truncated rows at ONE |
+| **After the override, wait for one peer whose disk is proved or trusted** | Chosen. All members but one have stored the change, so any such peer has it |
+
+The wait costs little. A rebooted node without any running peer serves nothing anyway, since nothing confirms its clock. `--all` trusts the peers too, and `--accept-data-loss` ends the wait.
+What is lost is ONE on a single trusted node whose running peers are all unconfirmed. Two members confirm each other without an override, so a cluster of two still refuses the statement.
+
 ## What remains
 
-- Statements that reach the node in the first 3 s of the fault can time out.
-- Once the schema or the roles have changed, the node refuses every statement of its own clients with `IsBootstrapping`, and drivers send it to the next node.
-  To plan by the decided epoch, the statement cache, the permission checks and the recording of refused epochs would all need a second version of the metadata. That was not attempted.
-- Once members or replica sets have changed, it refuses them too. They would otherwise time out for the changed ranges, and for all ranges during a snapshot.
-  Routes could come from the decided epoch by the argument above, but the node also has no liveness for a member that it has not stored, and counters and batches judge majorities by the stored epoch.
+- Statements that reach the node in the first 3 s of the fault can time out. So can those for a disk whose syncs all take 2 to 3 s.
+- Once members or replica sets have changed, the node refuses its clients' statements with `IsBootstrapping`, and drivers send them to the next node.
+  Routes could come from the decided epoch too, but the node has no liveness for a member that it has not stored, and a round of counters that waits for the disk would find itself no replica.
   So `ExclusionProposer` still excludes nobody while a live member cannot store an epoch.

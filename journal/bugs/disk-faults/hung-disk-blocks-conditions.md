@@ -10,4 +10,4 @@
 
 **Cost.** During the fault, one more round trip for the affected partitions.
 
-**Test.** `SustainedFaultTest.servesOtherCoordinatorsWhileDiskHangsAndSchemaChanges`.
+**Test.** `SustainedFaultTest.servesAllCoordinatorsWhileDiskHangsAndSchemaChanges`.

@@ -1,11 +1,20 @@
-# Statements that still fail beside a hung disk or a broken link
+# Schema statements and some coordinators failed beside a hung disk or a broken link
 
-**Open.** A model-run test of [the fixes for hung disks](../../design/hung-disks.md) found these on real nodes. The causes were read in the code, and no fix has been tried.
-`SustainedFaultTest` has an expected failure for each of the first three.
+**Found by** a model-run test of [the first fixes for hung disks](../../design/hung-disks.md), on real nodes. The rows about a broken link and about waiting were found by reading.
 
-| How it shows | Cause | Fix to try |
+| How it showed | Cause | Fix |
 |---|---|---|
-| `TRUNCATE` and `DROP` get `Unavailable` while any disk hangs | `MetadataLease.tryRefuseUntil` answers only once its refusal is durable | Store that refusal at a majority of the peers |
-| The first schema change through the hung node takes effect, but times out and advises `trust-disk` | The proposal is decided, and then waits for the local disk | Refuse it first if `DiskHealth` reports a hang |
-| With one replica dead and no link between the other two, increments and conditional statements get `Unavailable` at a node that reaches both | They are forwarded to a replica, and neither reaches a quorum | Let the coordinator propose, and relay a counter's round |
-| With syncs of 2.8 to 4 s, half of the increments through that node fail, though none for 10 s | `DiskHealth` judges only the running sync | Count the disk as hung until a sync has been fast |
+| The hung node refused every statement after a schema change | It planned only by stored epochs | It plans by the decided one |
+| `TRUNCATE` and `DROP` got `Unavailable` while any disk hung | `MetadataLease.tryRefuseUntil` answered only once its refusal was durable | It answers from memory and the marker, and `OverrideGuard` covers a reboot |
+| The first schema change through the hung node took effect, but timed out and advised `trust-disk` | The proposal was decided, and then waited for the local disk | Another member executes it. Before the hang is detected, the error names the disk |
+| Every schema change waited 1.5 s for that node | It answered an announcement only after storing the epoch | It answers at once that it has not |
+| `TRUNCATE`, `DROP` and `REVOKE` failed at both ends of a broken link | They need an answer from every member, and asked directly | A member that reaches all executes the first two. The wait for the members also asks through a third node |
+| With syncs of 2.8 to 4 s, half of the increments through that node failed | `DiskHealth` judged only the running sync | The disk counts as hung until its syncs are fast |
+
+Increments and conditional statements [beside a dead replica and a broken link](../replication/broken-link-ends-quorum.md) have their own entry.
+
+**Cost.** One more volatile read wherever a statement reads the metadata, and one in the check of the lease and of a replica's fence; that was not measured.
+A statement at the end of a broken link is delegated after 4.5 s, and the refusal beside a paused member takes 1 s longer. A disk counts as hung for up to 0.75 s after it has recovered.
+After `trust-disk --not-restored`, a node waits for one proved or trusted peer.
+
+**Tests.** `SustainedFaultTest`, `UnresponsiveMemberTest.servesNoOldSchemaOrPermissionAfterRestartOfMemberWhoseDiskHung`, and `SustainedFaultCheck` in random seeds.

@@ -4,12 +4,13 @@ import dev.tutti.core.runtime.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
  * Decides whether this node's disk hangs. Such a node still answers every probe, so it must itself refuse the work that
- * would wait for its disk and that another node can do. A refusal has no effect and no state. Thread-safe.
+ * would wait for its disk and that another node can do. A refusal has no effect. Thread-safe.
  */
 public final class DiskHealth {
     private static final Duration MIN_SYNC_TIMEOUT = Duration.ofSeconds(3);
@@ -17,6 +18,10 @@ public final class DiskHealth {
     /** Another node may have to repeat much of an abandoned operation, so one outlasts this many sync timeouts. */
     private static final int OPERATION_TIMEOUT_FACTOR = 4;
 
+    /** A hang has ended once no sync has run for this part of the sync timeout, in two samples that are as far apart. */
+    private static final int RECOVERY_DIVISOR = 8;
+
+    private final AtomicBoolean isHung = new AtomicBoolean();
     private final EventLoop controlLoop;
     private final LongSupplier pendingSyncNanos;
     private final long syncTimeoutNanos;
@@ -33,9 +38,23 @@ public final class DiskHealth {
         return Duration.ofNanos(syncTimeoutNanos);
     }
 
-    /** Returns whether a running sync has exceeded {@link #getSyncTimeout}. */
+    /** Returns whether a sync has exceeded {@link #getSyncTimeout}, and the syncs have been slow ever since. */
     public boolean isHung() {
-        return pendingSyncNanos.getAsLong() > syncTimeoutNanos;
+        if (pendingSyncNanos.getAsLong() > syncTimeoutNanos && isHung.compareAndSet(false, true)) {
+            controlLoop.execute(() -> watchRecovery(false));
+        }
+        return isHung.get();
+    }
+
+    /** One sample is not enough, since it may fall on the start of the next slow sync. */
+    private void watchRecovery(boolean wasFast) {
+        long maxFastNanos = syncTimeoutNanos / RECOVERY_DIVISOR;
+        boolean isFast = pendingSyncNanos.getAsLong() < maxFastNanos;
+        if (wasFast && isFast) {
+            isHung.set(false);
+        } else {
+            controlLoop.schedule(maxFastNanos, () -> watchRecovery(isFast));
+        }
     }
 
     /**

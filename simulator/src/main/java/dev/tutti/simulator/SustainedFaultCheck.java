@@ -59,7 +59,7 @@ final class SustainedFaultCheck {
         sequences = new StatementSequences(simulation, KEYSPACE);
     }
 
-    /** Ends the fault before it returns, but leaves its keyspaces and roles. */
+    /** Does not end the fault, so it must be the last step of a run. */
     void run() {
         var nodes = new ArrayList<>(cluster.getNodes());
         if (nodes.size() < REPLICATION_FACTOR
@@ -80,16 +80,16 @@ final class SustainedFaultCheck {
         LOGGER.info("holding {} at the first of {}", fault, nodes);
         injectFault(fault, nodes);
         boolean isPaused = fault == Fault.PAUSE || fault == Fault.PAUSE_AND_BROKEN_LINK;
-        List<SimulatedNode> coordinators = nodes.subList(isPaused ? 1 : 0, nodes.size());
-        // The two ends of the link may reach no majority of the metadata acceptors.
-        List<SimulatedNode> proposers =
-                fault == Fault.PAUSE_AND_BROKEN_LINK ? nodes.subList(3, nodes.size()) : coordinators;
+        int firstCoordinatorIndex = switch (fault) {
+            case HUNG_DISK, BROKEN_LINK, ONE_WAY_LINK -> 0;
+            case PAUSE -> 1;
+            // The ends of the link reach no quorum themselves, and need a relay that their first request may have to
+            // find.
+            case PAUSE_AND_BROKEN_LINK -> 3;
+        };
         // A node whose disk hangs takes no snapshot. TRUNCATE and DROP need an answer from every member.
-        runStatements(coordinators, proposers, nodes.getLast(), !isPaused);
+        runStatements(nodes.subList(firstCoordinatorIndex, nodes.size()), nodes.getLast(), !isPaused);
 
-        nodes.getFirst().getProcess().stallDisk(0);
-        nodes.getFirst().getProcess().resume();
-        simulation.getNetwork().heal();
         if (!sequences.getFailures().isEmpty()) {
             throw new AssertionError("a statement failed beside " + fault + ": " + sequences.getFailures());
         }
@@ -109,8 +109,7 @@ final class SustainedFaultCheck {
         }
     }
 
-    private void runStatements(
-            List<SimulatedNode> coordinators, List<SimulatedNode> proposers, SimulatedNode saver, boolean removes) {
+    private void runStatements(List<SimulatedNode> coordinators, SimulatedNode saver, boolean removes) {
         long endNanos = simulation.getNowNanos() + FAULT_DURATION.toNanos();
         coordinators.forEach(node -> pendingSequences.put(node, sequences.sendUncheckedIncrement(getClient(node))));
         simulation.runFor(DETECTION_DELAY);
@@ -121,7 +120,7 @@ final class SustainedFaultCheck {
                 snapshotStep.join();
                 snapshotStep = startSnapshotStep(saver, stepIndex++);
             }
-            SimulatedNode proposer = proposers.get(random.nextInt(proposers.size()));
+            SimulatedNode proposer = coordinators.get(random.nextInt(coordinators.size()));
             for (SimulatedNode node : coordinators) {
                 if (!pendingSequences.getOrDefault(node, schemaChanges).isDone()) {
                     continue;

@@ -169,7 +169,8 @@ public final class BatchWorkload {
                 cluster.drawNode(node -> node.isServing()
                                 && TABLE_NAMES.stream()
                                         .allMatch(name ->
-                                                node.getMetadata().getTable(SimulatedCluster.KEYSPACE, name) != null))
+                                                FrontEnds.getMetadata(node).getTable(SimulatedCluster.KEYSPACE, name)
+                                                        != null))
                         .ifPresent(this::sendOperation);
                 scheduleOperation();
             }
@@ -193,8 +194,8 @@ public final class BatchWorkload {
     private void insertRows(SimulatedNode node) {
         List<Part> parts = Stream.generate(() -> {
                     String name = TABLE_NAMES.get(random.nextInt(TABLE_NAMES.size()));
-                    TableMetadata table =
-                            Objects.requireNonNull(node.getMetadata().getTable(SimulatedCluster.KEYSPACE, name));
+                    TableMetadata table = Objects.requireNonNull(
+                            FrontEnds.getMetadata(node).getTable(SimulatedCluster.KEYSPACE, name));
                     return new Part(name, table.id(), random.nextInt(PARTITION_COUNT));
                 })
                 .distinct()

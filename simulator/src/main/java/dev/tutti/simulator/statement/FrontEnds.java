@@ -1,5 +1,6 @@
 package dev.tutti.simulator.statement;
 
+import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.cql.Authenticator;
@@ -56,6 +57,11 @@ public final class FrontEnds {
     public FrontEnds decorateDataServices(BiFunction<EventLoop, DataService, DataService> newDecorator) {
         decorator = newDecorator;
         return this;
+    }
+
+    /** Returns the metadata by which node plans statements. It is ahead of the stored one while the disk hangs. */
+    public static ClusterMetadata getMetadata(SimulatedNode node) {
+        return node.getDataNode().getCluster().getPlanningView().getMetadata();
     }
 
     /** Opens a connection to a shard of a serving node, which logs in before its first statement. */

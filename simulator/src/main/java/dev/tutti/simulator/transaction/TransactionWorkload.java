@@ -89,8 +89,8 @@ public final class TransactionWorkload {
         cluster.waitUntilNone(() -> findOpenBallot(cluster));
         for (Register register : List.copyOf(histories.keySet())) {
             cluster.waitUntilNone(() -> register.tableId != getTableId(cluster.getLatestMetadata())
-                            || cluster.drawNode(node ->
-                                            node.isServing() && getTableId(node.getMetadata()) == register.tableId)
+                            || cluster.drawNode(node -> node.isServing()
+                                            && getTableId(FrontEnds.getMetadata(node)) == register.tableId)
                                     .map(node -> cluster.getSimulation()
                                             .await(readRegister(node, register.key))
                                             .isSuccess())
@@ -133,7 +133,7 @@ public final class TransactionWorkload {
     }
 
     private void sendOperation(SimulatedNode node, int key) {
-        if (getTableId(node.getMetadata()) == NO_TABLE) {
+        if (getTableId(FrontEnds.getMetadata(node)) == NO_TABLE) {
             administer(
                     node,
                     "CREATE TABLE IF NOT EXISTS " + TABLE
@@ -160,7 +160,7 @@ public final class TransactionWorkload {
     private void sendLateUpdate(SimulatedNode node, int key) {
         long timestamp = drawTimestamp();
         cluster.getSimulation().schedule(random.nextLong(MIN_DELIVERY_DELAY_NANOS, MAX_DELIVERY_DELAY_NANOS), () -> {
-            if (isRunning && node.isServing() && getTableId(node.getMetadata()) != NO_TABLE) {
+            if (isRunning && node.isServing() && getTableId(FrontEnds.getMetadata(node)) != NO_TABLE) {
                 updateRegister(node, key, ANY_HOLDER, timestamp, true);
             }
         });
@@ -191,7 +191,7 @@ public final class TransactionWorkload {
                         key,
                         expectedHolder == ANY_HOLDER ? "!= -1" : "= " + formatHolder(expectedHolder));
         ConsistencyLevel consistency = random.nextInt(10) == 0 ? ConsistencyLevel.ALL : ConsistencyLevel.QUORUM;
-        var register = new Register(getTableId(node.getMetadata()), key);
+        var register = new Register(getTableId(FrontEnds.getMetadata(node)), key);
         boolean isOvertaken = isLate
                 && maxAppliedTimestampsByRegister.getOrDefault(register, 0L) >= timestamp + DRIVER_TIMEOUT_MICROS;
         var _ = execute(node, text, client -> client.execute(consistency, text, timestamp), response -> {
@@ -228,7 +228,7 @@ public final class TransactionWorkload {
     private CompletableFuture<CqlResponse> readRegister(SimulatedNode node, int key) {
         operationCount++;
         long startNanos = getNowNanos();
-        var register = new Register(getTableId(node.getMetadata()), key);
+        var register = new Register(getTableId(FrontEnds.getMetadata(node)), key);
         // The key separates the log from a holder that may be null.
         String text = "SELECT log, key, holder FROM " + TABLE + " WHERE key = " + key;
         return execute(node, text, client -> client.executeSerial(text), response -> {
@@ -246,7 +246,7 @@ public final class TransactionWorkload {
 
     /** Returns false if the statement may have been planned for another table id. */
     private static boolean isCurrent(Register register, SimulatedNode node) {
-        return node.isServing() && getTableId(node.getMetadata()) == register.tableId;
+        return node.isServing() && getTableId(FrontEnds.getMetadata(node)) == register.tableId;
     }
 
     private void observe(Register register, int holder, RegisterHistory.Observation observation) {

@@ -24,9 +24,11 @@ abstract class ReadAttempt extends Attempt {
     /** A hedge to a stale replica can cost a read repair, so it waits for this many further hedge delays. */
     private static final int STALE_HEDGE_DELAY_MULTIPLE = 8;
 
+    private static final int LIVENESS_CHECKS_PER_TIMEOUT = 8;
+
     final ReadRequest read;
     final ReadCommand command;
-    final int aliveMask;
+    int aliveMask;
 
     /** The replicas that offered an answer that is only attested. They are asked again as a last resort. */
     int provisionalMask;
@@ -178,6 +180,9 @@ abstract class ReadAttempt extends Attempt {
         for (int mask = getAwaitedMask() & route.remoteMask; mask != 0; mask &= mask - 1) {
             route.getFirstPeer(mask).recordLateOrRefusedRequest(nowNanos);
         }
+        if (isOverdue && aliveMask != route.allMask) {
+            watchDownReplicas();
+        }
         if (!isOverdue && !hasDeferredHedge && isBestSpareStale(nowNanos)) {
             hasDeferredHedge = true;
             context.shard
@@ -191,6 +196,18 @@ abstract class ReadAttempt extends Attempt {
             isAwaitingHedgeCredit = true;
             read.reads.sourceHedges.requestHedge(getId());
         }
+    }
+
+    /** A replica that counted as down at the start may return while the awaited one has failed. */
+    private void watchDownReplicas() {
+        aliveMask |= context.peerHealth.findAliveMask(route);
+        AttemptTable attempts = context.attempts;
+        long id = getId();
+        context.shard.loop().schedule(context.timeoutNanos / LIVENESS_CHECKS_PER_TIMEOUT, () -> {
+            if (attempts.get(id) instanceof ReadAttempt attempt && attempt.isActive() && attempt.getSpareMask() == 0) {
+                attempt.hedge(true);
+            }
+        });
     }
 
     /** Returns whether a further replica was asked in place of those that should have returned rows. */

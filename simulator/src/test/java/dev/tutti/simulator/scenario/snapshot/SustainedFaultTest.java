@@ -36,6 +36,7 @@ class SustainedFaultTest {
     private static final Duration DETECTION_DELAY = Duration.ofSeconds(5);
     private static final Duration FIRST_EPOCH_DELAY = Duration.ofSeconds(15);
     private static final Duration STATEMENT_PERIOD = Duration.ofSeconds(4);
+    private static final Duration SLOW_SYNC_DURATION = Duration.ofMillis(3_500);
     private static final int KEYS_PER_COORDINATOR = 4;
 
     private final Map<SimulatedNode, CqlClient> clients = new LinkedHashMap<>();
@@ -188,6 +189,33 @@ class SustainedFaultTest {
         }
 
         assertThat(statements.getFailures()).as("statements that failed").isEmpty();
+    }
+
+    @Test
+    void servesAllCoordinatorsWhileEachSyncBarelyExceedsTimeout() {
+        createCluster(3, 2);
+        // Each stall begins as the previous one ends, so every sync is slow.
+        for (int index = 0; index < 20; index++) {
+            scenario.simulation.schedule(
+                    index * SLOW_SYNC_DURATION.toNanos(),
+                    () -> faulty.getProcess().stallDisk(SLOW_SYNC_DURATION.toNanos()));
+        }
+
+        requireAvailability(List.copyOf(clients.keySet()), false);
+    }
+
+    /** The coordinator still regards the first replica as down when the read starts. */
+    @Test
+    void readsAtQuorumAsOneReplicaResumesAndAnotherPauses() {
+        createCluster(3, 0);
+        faulty.getProcess().pause();
+        scenario.simulation.runFor(FIRST_EPOCH_DELAY);
+
+        faulty.getProcess().resume();
+        scenario.getNode(2).getProcess().pause();
+
+        assertThat(scenario.executeStatement(clients.get(saver), "SELECT v FROM music.songs WHERE k = 1"))
+                .isEmpty();
     }
 
     @Test
