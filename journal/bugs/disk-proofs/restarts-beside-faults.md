@@ -18,7 +18,7 @@ The proof is as strong as before: it still waits for the same positions. A fetch
 |---|---|
 | Regard an observer as unreachable after some failed rounds | The observer behind the broken link may be the only one that refutes a restored marker |
 | Put the position into the first round | That checks one pair of shards, while the contact withdraws the proof of all. It also misses the observers in the rack |
-| Hold requests during the check | Every kind of request would need that path, and a node that dies during its start would still cost 6 s |
+| Only hold requests during the check | Not enough by itself: a node that dies during its start would still cost 6 s |
 
 **Cost.** Nothing per request. A start takes two more round trips, or one more round timeout (2 s) beside a node that gossip reports alive and that does not answer.
 The queries need protocol version 6.
@@ -27,7 +27,12 @@ The queries need protocol version 6.
 
 **Tests.** `RestartBesideFaultTest`.
 
-## What remains
+## A return from a partition
 
-A node that returns from a partition does not start again, so it makes no offer. If another replica restarted its process meanwhile, that one's proof
-is withdrawn from the first contact until its next query has succeeded, which is about a tick after its connection. That follows from the code, and was not measured.
+Such a node does not start again, so it makes no offer. With six real nodes, a rack that returned from a partition failed 14, 40 and 6 requests within 0.4 s, because a replica had restarted its process meanwhile.
+Withdrawing the proof later would weaken it. So `DiskCheckWait` holds the reads, writes, acknowledgements and forwarded statements of a provisional replica for up to three ticks, and they are then judged again.
+The same three heals then failed no request.
+
+**Cost.** If the check does not come, requests that need this replica wait for up to 1.5 s before they fail, once per withdrawal.
+
+**What remains.** By the code, a counter's round, a vote or a read repair that is between two steps at the moment of the withdrawal can still be refused. No run has examined that.

@@ -42,6 +42,7 @@ public final class HealthProtocol {
         var keyspace = shard.metadata().get().getKeyspace(keyspaceId);
         return keyspace == null
                 || shard.eligibility().canAcknowledge(keyspaceId, range)
+                || shard.eligibility().isDiskCheckPending(keyspaceId, range)
                 || !keyspace.replicaSets().get(range).isMember(shard.cluster().getLocalNodeId());
     }
 }

@@ -94,10 +94,17 @@ public final class Replica {
         } else if (!mayWait
                 || !deferredRequests.tryDefer(
                         (long) mutation.key().bytes().length + mutation.rows().length,
-                        () -> convergence.waitUntilBootstrapStarts(table.keyspaceId(), range),
+                        () -> waitUntilReady(table.keyspaceId(), range),
                         () -> write(fence, mutation, times, isReplay, responder, false))) {
             responder.respond(ReplicaStatus.NOT_READY, 0);
         }
+    }
+
+    /** Completes at once, unless the range is expected to be ready within a few ticks. */
+    private CompletableFuture<Void> waitUntilReady(int keyspaceId, int range) {
+        return eligibility.isDiskCheckPending(keyspaceId, range)
+                ? eligibility.waitForDiskCheck()
+                : convergence.waitUntilBootstrapStarts(keyspaceId, range);
     }
 
     private ReplicaStatus checkTimes(TableMetadata table, Mutation.Times times, boolean isReplay) {
@@ -172,6 +179,13 @@ public final class Replica {
             barrier.deferTask(range, () -> sendAcknowledgement(fence, keyspaceId, key, range, responder));
         } else if (eligibility.canAcknowledge(keyspaceId, range)) {
             responder.respond(ReplicaStatus.OK, 0);
+        } else if (eligibility.isDiskCheckPending(keyspaceId, range)) {
+            if (!deferredRequests.tryDefer(
+                    key.bytes().length,
+                    eligibility::waitForDiskCheck,
+                    () -> sendAcknowledgement(fence, keyspaceId, key, range, responder))) {
+                responder.respond(ReplicaStatus.NOT_READY, 0);
+            }
         } else if (checkFence(fence, key, range, responder) != null) {
             // If the range moved away during the sync, checkFence has made the coordinator try its new replicas.
             responder.respond(ReplicaStatus.NOT_READY, 0);
@@ -329,7 +343,7 @@ public final class Replica {
         private final ReplicaResponder responder;
         private final int range;
         private boolean isAsynchronous;
-        private boolean hasWaitedForBootstrap;
+        private boolean hasWaitedForReadiness;
         private int keyspaceId;
         private long watermark;
 
@@ -402,8 +416,8 @@ public final class Replica {
         }
 
         /**
-         * Returns whether this replica's answer may count. If not, refuses the read, or restarts it once when a
-         * bootstrap starts.
+         * Returns whether this replica's answer may count. If not, refuses the read, or restarts it once after
+         * {@link #waitUntilReady}.
          */
         private boolean checkMayAnswer() {
             TableMetadata table = checkFence(fence, request.command().key(), range, responder);
@@ -416,10 +430,10 @@ public final class Replica {
                 return checkMayList(rangeScan.ranges());
             }
             ReplicaStatus status = judgeRead(keyspaceId, range, request.flags());
-            if (status == ReplicaStatus.NOT_READY && !hasWaitedForBootstrap) {
-                hasWaitedForBootstrap = true;
+            if (status == ReplicaStatus.NOT_READY && !hasWaitedForReadiness) {
+                hasWaitedForReadiness = true;
                 isAsynchronous = false;
-                startAfter(() -> convergence.waitUntilBootstrapStarts(table.keyspaceId(), range));
+                startAfter(() -> waitUntilReady(table.keyspaceId(), range));
                 return false;
             }
             if (status != ReplicaStatus.OK) {

@@ -12,6 +12,7 @@ import dev.tutti.replication.convergence.state.ReplicaState.Step;
 import dev.tutti.replication.convergence.state.ReplicaTable;
 import dev.tutti.replication.convergence.state.SourceFlags;
 import java.util.BitSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +61,20 @@ public record ReplicaEligibility(ReplicaTable table, RollbackDetector rollbacks)
         }
         RangeReplica replica = table.getReplica(keyspaceId, range);
         return replica != null && !replica.isDiscarding() && replica.hasSafeClosedTimestamp();
+    }
+
+    /** Returns whether a request that the replica would refuse should {@link #waitForDiskCheck} first. */
+    public boolean isDiskCheckPending(int keyspaceId, int range) {
+        RangeReplica replica = table.getReplica(keyspaceId, range);
+        return replica != null
+                && replica.getState() == ReplicaState.PROVISIONAL
+                && !replica.isInReadableState()
+                && rollbacks.getCheckWait().isPending();
+    }
+
+    /** Completes once the marker's proof counts again, or after a timeout. Call it only if {@link #isDiskCheckPending}. */
+    public CompletableFuture<Void> waitForDiskCheck() {
+        return rollbacks.getCheckWait().addWaiter();
     }
 
     /** See {@link RollbackDetector#isUnconfirmedCopy}. */

@@ -39,6 +39,7 @@ public final class RollbackDetector {
     private final BootHistory recoveredHistory;
 
     private final long bootId;
+    private final DiskCheckWait checkWait;
     private BootHistory history = BootHistory.EMPTY;
     /** Completes when history is durable. */
     private CompletableFuture<Void> historyWrite = CompletableFuture.completedFuture(null);
@@ -69,6 +70,7 @@ public final class RollbackDetector {
         this.restoredWrites = restoredWrites;
         recoveredHistory = store.loadRecord(BOOTS).orElse(BootHistory.EMPTY);
         bootId = context.getRandom().nextLong();
+        checkWait = new DiskCheckWait(context, disk.getMarkerChecks()::mayServe);
         lacksEpochProof = !context.cluster().isNewDisk();
         mayLackOlderKeyspace = lacksEpochProof;
         // The start that detected the rollback may have ended before the confirmation.
@@ -148,6 +150,10 @@ public final class RollbackDetector {
         // The log keeps this order, so no disk has the new history without the rebuild.
         return CompletableFuture.allOf(
                 startRebuild("the disk was rolled back: it lacks a position that the marker has"), restartHistory(0));
+    }
+
+    DiskCheckWait getCheckWait() {
+        return checkWait;
     }
 
     EventLoop getLoop() {

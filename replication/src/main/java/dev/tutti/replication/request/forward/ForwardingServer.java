@@ -182,10 +182,15 @@ public final class ForwardingServer {
         int keyspaceId =
                 requireNonNull(metadata.getTable(statement.key().tableId())).keyspaceId();
         int range = Tokens.getRange(statement.key().token(), metadata.getRangeCount());
-        if (handler == null || !shard.eligibility().canVote(keyspaceId, range)) {
-            callback.onFailure(UNREADY);
-        } else {
+        if (handler != null && shard.eligibility().canVote(keyspaceId, range)) {
             handler.execute(statement, deadlineMicros, callback);
+        } else if (shard.eligibility().isDiskCheckPending(keyspaceId, range)) {
+            shard.loop()
+                    .requireSuccess(shard.eligibility()
+                            .waitForDiskCheck()
+                            .thenRun(() -> startStatement(statement, deadlineMicros, callback)));
+        } else {
+            callback.onFailure(UNREADY);
         }
     }
 

@@ -4,11 +4,15 @@ import static dev.tutti.replication.request.ConsistencyLevel.QUORUM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.NodeStatus;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.Tokens;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.model.Operation.Outcome;
 import dev.tutti.simulator.scenario.Scenario;
+import dev.tutti.simulator.workload.Client;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,7 +42,7 @@ class RestartBesideFaultTest {
 
         assertThat(scenario.cluster.findRangeWithoutVote(restarted)).isEmpty();
         if (nodeCount == 3) {
-            requireWrites(restarted);
+            requireWrites(restarted, "a write beside the broken link");
         }
     }
 
@@ -65,7 +69,58 @@ class RestartBesideFaultTest {
             return scenario.simulation.getNowNanos() > endNanos;
         });
         assertThat(returning.isServing()).isTrue();
-        requireWrites(scenario.getNode(0));
+        requireWrites(scenario.getNode(0), "a write after the start");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void holdsRequestsWhileRackReturnsFromPartitionThatHidProcessRestart(boolean isCoordinatorRestarted) {
+        scenario = new Scenario(1, 6, 3);
+        List<SimulatedNode> isolated = listRack(2);
+        scenario.simulation
+                .getNetwork()
+                .partition(
+                        isolated.stream().map(SimulatedNode::getAddress).toList(),
+                        scenario.cluster.listNodes(node -> !isolated.contains(node)).stream()
+                                .map(SimulatedNode::getAddress)
+                                .toList());
+        scenario.cluster.waitUntilNone(() -> scenario.cluster.findUncoveredState(isolated));
+        SimulatedNode restarted = scenario.getNode(1);
+        restartProcess(restarted);
+        SimulatedNode coordinator = isCoordinatorRestarted ? restarted : scenario.getNode(0);
+        PartitionKey key = scenario.createKey(IntStream.range(0, KEY_COUNT)
+                .filter(index -> scenario.cluster
+                        .getKeyspace()
+                        .replicaSets()
+                        .get(Tokens.getRange(
+                                scenario.createKey(index).token(),
+                                scenario.cluster.getLatestMetadata().getRangeCount()))
+                        .isCurrent(restarted.getNodeId()))
+                .findFirst()
+                .orElseThrow());
+        scenario.writeOnlyTo(
+                scenario.cluster.listNodes(node -> !isolated.contains(node)), key, scenario.createValue(0, 1));
+        // Gossip reports the return before any query is answered, and the rack stays excluded.
+        scenario.simulation
+                .getNetwork()
+                .setDropFilter(message -> message.getRpcMethod().startsWith("round")
+                        || message.getRpcMethod().startsWith("paxos"));
+        scenario.simulation.getNetwork().heal();
+        scenario.simulation.runUntil(
+                () -> scenario.cluster.findRangeWithoutVote(restarted).isPresent());
+
+        var write = new Client(scenario.cluster, coordinator, 0)
+                .write(key, QUORUM, _ -> List.of(scenario.createValue(1, 2)));
+        var read = new Client(scenario.cluster, coordinator, 0).read(key, QUORUM);
+        scenario.simulation.runFor(Duration.ofMillis(50));
+        assertThat(write).isNotDone();
+        assertThat(read).isNotDone();
+        scenario.simulation
+                .getNetwork()
+                .setDropFilter(message -> message.getRpcMethod().startsWith("paxos"));
+
+        assertThat(scenario.simulation.await(write)).isEqualTo(Outcome.ACKNOWLEDGED);
+        assertThat(scenario.simulation.await(read)).isNotEmpty();
     }
 
     @Test
@@ -139,9 +194,10 @@ class RestartBesideFaultTest {
         scenario.simulation.runFor(RECOVERY_TIME);
     }
 
-    private void requireWrites(SimulatedNode coordinator) {
+    private void requireWrites(SimulatedNode coordinator, String description) {
         for (int index = 0; index < KEY_COUNT; index++) {
             assertThat(scenario.write(coordinator, QUORUM, scenario.createKey(index), scenario.createValue(0, 1)))
+                    .as(description)
                     .isEqualTo(Outcome.ACKNOWLEDGED);
         }
     }
