@@ -15,7 +15,7 @@ The simulator missed them, because it accepted any refusal or timeout during a f
 | `DiskHealth` | The disk hangs once a running sync is older than 3 s and than `requests.timeout`, and until the syncs are fast again. The status page, `ForwardingServer`, `MetadataLease` and the steps of snapshots all ask this class |
 | The planning view | A coordinator plans, routes and fences by the latest decided epoch without storing it, if only batch retentions differ, or if its disk hangs and the routes are the same |
 | `StatementDelegator` | Another member executes a schema statement if this node's disk hangs, or if the statement needs a member that only this node cannot reach |
-| `OverrideGuard` | A member whose disk hangs counts for `TRUNCATE`. In exchange, a node that `trust-disk --not-restored` has confirmed waits for one proved or trusted peer |
+| `OverrideGuard` | A member whose disk hangs counts for `TRUNCATE`. In exchange, a node that `trust-disk --not-restored` has confirmed stores no write until it has the epoch of one proved or trusted peer |
 
 The probes still ask only whether a process answers. The node that has the fault refuses the work, so no peer keeps any state about it.
 
@@ -58,21 +58,25 @@ That also replaced `DecidedEpoch` and the separate epoch of fences.
 ## `TRUNCATE` beside a hung disk
 
 A member must not serve the old table again, even after a reboot. A full disk records that in the name of an empty file. A hung disk records nothing, and afterwards equals a disk that lost power.
-The marker covers a restart of the process. After a reboot the replicas serve nothing until peers confirm them, which brings the epoch. The one hole was `trust-disk --not-restored` beside a peer with an old image.
+The marker covers a restart of the process. After a reboot, any peer with a current disk brings the epoch. The hard case is a reboot while the only running peer has an image from before the change.
 
 | Option | Verdict |
 |---|---|
 | Keep refusing the statement | Breaks the promise that a quorum suffices |
-| Store the refusal at a majority of the peers | They already have the epoch itself. The hole is the case in which none of them runs |
-| Accept the hole | In simulation, the node returned truncated rows at ONE |
-| **After the override, wait for one peer whose disk is proved or trusted** | Chosen. All members but one have stored the change, so any such peer has it |
+| Store the refusal at a majority of the peers | They already have the epoch itself. The hard case is the one in which none of them runs |
+| Ignore the case | After `trust-disk --not-restored`, the node acknowledges writes to the truncated table, which are lost |
+| After the override, serve nothing until a peer's disk is proved or trusted | Built first, on the wrong guess that unconfirmed replicas serve nothing. They serve reads at ONE, so this only ended those reads |
+| Serve nothing after any reboot until then | Ends reads at ONE after a power loss of all nodes while one stays down, which is far more common |
+| **After the override, refuse writes until then** | Chosen. All members but one have stored the change, so any such peer has it |
 
-The wait costs little. A rebooted node without any running peer serves nothing anyway, since nothing confirms its clock. `--all` trusts the peers too, and `--accept-data-loss` ends the wait.
-What is lost is ONE on a single trusted node whose running peers are all unconfirmed. Two members confirm each other without an override, so a cluster of two still refuses the statement.
+`--all` trusts the peers too, and `--accept-data-loss` ends the wait. What is lost is writes at ONE to a single trusted node whose running peers are all unconfirmed.
+Two members confirm each other without an override, so a cluster of two still refuses the statement.
 
 ## What remains
 
 - Statements that reach the node in the first 3 s of the fault can time out. So can those for a disk whose syncs all take 2 to 3 s.
+- In that hard case, reads at ONE return truncated rows and honor revoked permissions until a node with the change returns. The two disks equal those of a power loss just before the change.
+  So no rule can count a hung member, serve ONE after that power loss, and refuse these reads.
 - Once members or replica sets have changed, the node refuses its clients' statements with `IsBootstrapping`, and drivers send them to the next node.
   Routes could come from the decided epoch too, but the node has no liveness for a member that it has not stored, and a round of counters that waits for the disk would find itself no replica.
   So `ExclusionProposer` still excludes nobody while a live member cannot store an epoch.

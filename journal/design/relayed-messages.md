@@ -21,7 +21,7 @@ These were judged by reading. Only the last was built.
 The ping through the relay also selects it at the peer, for the responses. A selection ends with the first direct answer, or 4 s after the last ping.
 
 A replica checks its links before a request needs them, since a forwarded statement has no time for a second attempt. Other coordinators wait for a failed probe.
-With a rack of 150 nodes down, checking all of their links would take 100 pings a second on each node.
+At 150 nodes with a rack down, checking all of their links would take 100 pings a second on each node.
 
 ## Limits
 

@@ -13,8 +13,8 @@
 
 Increments and conditional statements [beside a dead replica and a broken link](../replication/broken-link-ends-quorum.md) have their own entry.
 
-**Cost.** One more volatile read wherever a statement reads the metadata, and one in the check of the lease and of a replica's fence; that was not measured.
+**Cost.** One more volatile read wherever a statement reads the metadata, and one per write at a replica; that was not measured.
 A statement at the end of a broken link is delegated after 4.5 s, and the refusal beside a paused member takes 1 s longer. A disk counts as hung for up to 0.75 s after it has recovered.
-After `trust-disk --not-restored`, a node waits for one proved or trusted peer.
+After `trust-disk --not-restored`, a node stores no write until one peer is proved or trusted. One [rare combination of faults](../../design/hung-disks.md#what-remains) can show truncated rows at ONE.
 
-**Tests.** `SustainedFaultTest`, `UnresponsiveMemberTest.servesNoOldSchemaOrPermissionAfterRestartOfMemberWhoseDiskHung`, and `SustainedFaultCheck` in random seeds.
+**Tests.** `SustainedFaultTest`, the tests of `UnresponsiveMemberTest` whose names contain `WhoseDiskHung`, and `SustainedFaultCheck` in random seeds.

@@ -236,7 +236,7 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
         });
     }
 
-    /** See {@link OverrideGuard}. */
+    @Override
     public boolean awaitsTrustedPeer() {
         return overrideGuard.isWaiting();
     }
@@ -435,18 +435,17 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
 
     @Override
     public boolean hasMetadataLease(long nowNanos) {
-        return lease.isValid(nowNanos) && !overrideGuard.isWaiting();
+        return lease.isValid(nowNanos);
     }
 
     @Override
     public CompletableFuture<Boolean> waitForMetadataLease() {
-        return Futures.callOn(context.loop(), lease::waitUntilValid)
-                .thenApply(isValid -> isValid && !overrideGuard.isWaiting());
+        return Futures.callOn(context.loop(), lease::waitUntilValid);
     }
 
     @Override
     public long getRefusedEpoch() {
-        return overrideGuard.isWaiting() ? Long.MAX_VALUE : lease.getRefusedEpoch();
+        return lease.getRefusedEpoch();
     }
 
     @Override

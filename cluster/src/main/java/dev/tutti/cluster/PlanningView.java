@@ -83,6 +83,11 @@ record PlanningView(ClusterService member, MemberContext context, EpochFetcher f
     }
 
     @Override
+    public boolean awaitsTrustedPeer() {
+        return member.awaitsTrustedPeer();
+    }
+
+    @Override
     public boolean isNewDisk() {
         return member.isNewDisk();
     }

@@ -110,7 +110,7 @@ public record DiskOverride(ClusterMember cluster, List<ShardContext> shards, Mod
         describeData(overridden, this::isAtRisk, isAtRisk(trust))
                 .ifPresent(data -> changes.add("accepted the loss of data in " + data));
         if (cluster.awaitsTrustedPeer()) {
-            changes.add("serves once another running node is confirmed or trusted, or with --accept-data-loss");
+            changes.add("accepts writes once another running node is confirmed or trusted, or with --accept-data-loss");
         }
         if (shards.isEmpty()) {
             changes.add("has not started, so its data is not trusted yet; repeat the command if its ranges stay"

@@ -100,7 +100,7 @@ public final class MetadataLease {
         }
     }
 
-    /** Returns whether this node plans no statement by a schema or roles from before epoch, even after a reboot. If the disk hangs, the marker and {@link OverrideGuard} ensure that. */
+    /** Returns whether this node plans no statement by a schema or roles from before epoch, even after a reboot. If the disk hangs, only the marker and {@link OverrideGuard} do. */
     boolean tryRefuseUntil(long epoch) {
         ClusterMetadata head = context.log().getHead();
         if (head.getEpoch() < epoch) {

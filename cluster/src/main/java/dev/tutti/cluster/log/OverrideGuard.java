@@ -15,7 +15,7 @@ import java.util.function.BooleanSupplier;
 /**
  * A member whose disk hangs counts for a TRUNCATE or REVOKE that it has only in memory. After a reboot its disk is no old
  * copy, and yet lacks that change. All other members have stored it. So after {@code tutti trust-disk --not-restored}, a
- * node serves only once it has the epoch of one peer whose disk is proved or trusted. See journal/design/hung-disks.md.
+ * node stores writes only once it has the epoch of one peer whose disk is proved or trusted. See journal/design/hung-disks.md.
  * Confined to the control loop, but for {@link #isWaiting}.
  */
 public final class OverrideGuard {

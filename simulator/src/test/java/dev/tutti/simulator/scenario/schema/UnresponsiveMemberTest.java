@@ -13,6 +13,7 @@ import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.simulator.statement.CqlResponse;
 import dev.tutti.simulator.statement.FrontEnds;
+import dev.tutti.testkit.junit.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -227,32 +228,53 @@ class UnresponsiveMemberTest {
         assertThat(execute(unresponsive, QUORUM, INSERT).error()).isNotNull();
     }
 
-    /** The hung disk has not stored that its node lacks the change. */
     @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            false | TRUNCATE shop.pairs
-            true | TRUNCATE shop.pairs
-            true | REVOKE ALL ON KEYSPACE shop FROM player
-            """)
-    void servesNoOldSchemaOrPermissionAfterRestartOfMemberWhoseDiskHung(boolean reboots, String change) {
+    @ValueSource(strings = {"TRUNCATE shop.pairs", "REVOKE ALL ON KEYSPACE shop FROM player"})
+    void servesNoOldSchemaOrPermissionAfterRestartOfMemberWhoseDiskHung(String change) {
+        loseChangeBesideHungDisk(change);
+
+        startNodes(second, unresponsive);
+
+        requireRefusalOfRole(unresponsive);
+    }
+
+    /** The reboot erases the marker, and the operator's statement is true. */
+    @Test
+    void acknowledgesNoWriteToTruncatedTableAfterRebootOfMemberWhoseDiskHung() {
+        loseChangeBesideHungDisk("TRUNCATE shop.pairs");
+        unresponsive.getMachine().losePower();
+        startNodes(second, unresponsive);
+        assertThat(execute(unresponsive, ONE, INSERT).error()).isNotNull();
+
+        scenario.simulation.await(unresponsive.call(dataNode -> dataNode.trustDisk(DiskOverride.Mode.NOT_RESTORED)));
+        scenario.simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(execute(unresponsive, ONE, INSERT).error()).isNotNull();
+        assertThat(execute(second, ONE, INSERT).error()).isNotNull();
+        startNodes(first);
+        assertThat(execute(unresponsive, ALL, INSERT)).isEqualTo(SUCCESS);
+    }
+
+    /** The two disks equal those of two nodes that have lost power before the change, which must serve reads at ONE. */
+    @Test
+    @ExpectedFailure("the truncated rows")
+    void returnsNoTruncatedRowAfterRebootOfMemberWhoseDiskHungBesideOldDisk() {
+        loseChangeBesideHungDisk("TRUNCATE shop.pairs");
+        unresponsive.getMachine().losePower();
+
+        startNodes(second, unresponsive);
+
+        assertThat(execute(unresponsive, ONE, SELECT).values())
+                .as("the truncated rows")
+                .isEmpty();
+    }
+
+    private void loseChangeBesideHungDisk(String change) {
         startCluster(3, 3, false);
         loseChangeOnTwoMembers(change, () -> {
             unresponsive.getProcess().stallDisk(Duration.ofHours(1).toNanos());
             scenario.simulation.runFor(Duration.ofSeconds(5));
         });
-        if (reboots) {
-            unresponsive.getMachine().losePower();
-        }
-        startNodes(second, unresponsive);
-
-        scenario.simulation.await(unresponsive.call(dataNode -> dataNode.trustDisk(DiskOverride.Mode.NOT_RESTORED)));
-        scenario.simulation.runFor(Duration.ofSeconds(10));
-
-        requireRefusalOfRole(unresponsive);
-        assertThat(execute(unresponsive, ONE, SELECT).error()).isNotNull();
-        assertThat(execute(second, ONE, INSERT).error()).isNotNull();
-        startNodes(first);
-        requireSuccess(unresponsive, SELECT);
     }
 
     /** The coordinator's first peer has an old disk too, so only the replica can refuse. */
