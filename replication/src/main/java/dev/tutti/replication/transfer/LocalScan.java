@@ -1,5 +1,6 @@
 package dev.tutti.replication.transfer;
 
+import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.memory.MemoryPool;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.storage.PartitionScanner;
@@ -8,15 +9,18 @@ import dev.tutti.storage.StorageException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Reads local rows in slices and sends them nowhere, so that storage checks their blocks. */
 public final class LocalScan {
     private final PartitionScanner scanner;
     private final int sliceBytes;
+    private final Consumer<PartitionKey> partitionListener;
     private boolean isInPartition;
 
-    private LocalScan(PartitionScanner scanner, int sliceBytes) {
+    private LocalScan(PartitionScanner scanner, int sliceBytes, Consumer<PartitionKey> partitionListener) {
+        this.partitionListener = partitionListener;
         this.scanner = scanner;
         this.sliceBytes = sliceBytes;
         scanner.includeSkippedRows();
@@ -32,6 +36,16 @@ public final class LocalScan {
     public static CompletableFuture<Void> readRanges(
             TransferContext context, List<Integer> tableIds, BitSet ranges, Supplier<Purpose> purpose) {
         var request = new ScanRequest(tableIds, ranges, ScanRequest.ALL_HLC_TIMES, null);
+        return readRows(context, request, purpose, _ -> {})
+                .thenCompose(_ -> context.transferStore().repairFooters(request));
+    }
+
+    /** @param partitionListener is told of each partition that has been read to its end, off the loop */
+    public static CompletableFuture<Void> readRows(
+            TransferContext context,
+            ScanRequest request,
+            Supplier<Purpose> purpose,
+            Consumer<PartitionKey> partitionListener) {
         return context.loop()
                 .getMemory()
                 .callReserved(
@@ -40,15 +54,15 @@ public final class LocalScan {
                         () -> {
                             var scan = new LocalScan(
                                     context.transferStore().openScanner(request),
-                                    context.settings().pageBytes());
+                                    context.settings().pageBytes(),
+                                    partitionListener);
                             return Futures.repeatWhile(
                                             context.loop(), () -> context.runBlocking(purpose.get(), scan::readSlice))
 
                                     // Runs after the task in which storage reports the damage, so that the caller finds
                                     // it.
                                     .whenCompleteAsync((_, _) -> scan.scanner.close(), context.loop());
-                        })
-                .thenCompose(_ -> context.transferStore().repairFooters(request));
+                        });
     }
 
     /** Returns whether rows may remain. */
@@ -58,6 +72,9 @@ public final class LocalScan {
                 return false;
             }
             isInPartition = scanner.nextRow();
+            if (!isInPartition) {
+                partitionListener.accept(scanner.getPartitionKey());
+            }
             readBytes += isInPartition ? scanner.getRow().rowLength() : 1;
         }
         return true;

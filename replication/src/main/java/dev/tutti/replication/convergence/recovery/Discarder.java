@@ -52,6 +52,7 @@ public final class Discarder {
     private final RestoredWrites restoredWrites;
     private final Runnable progressListener;
     private final SourceVerifier sourceVerifier;
+    private final RetainedRowVerifier retainedRowVerifier;
     private final Set<RangeReplica> candidates = new LinkedHashSet<>();
 
     /** The requests that wait for a replica in {@link ReplicaState#BOOTSTRAP_DISCARDING}, in their order. */
@@ -79,6 +80,7 @@ public final class Discarder {
         this.restoredWrites = restoredWrites;
         this.progressListener = progressListener;
         sourceVerifier = new SourceVerifier(context, table, progressListener);
+        retainedRowVerifier = new RetainedRowVerifier(context, table);
         nextCleanupNanos = context.getNowNanos();
     }
 
@@ -116,7 +118,8 @@ public final class Discarder {
             }
         }
         return store.saveReplicas(table)
-                .thenCompose(_ -> context.storageHealth().acknowledgeDamage(damage));
+                .thenCompose(_ -> context.storageHealth().acknowledgeDamage(damage))
+                .thenRun(() -> retainedRowVerifier.verifyRanges(damage));
     }
 
     /** A table that the metadata does not know yet may belong to any keyspace. */
