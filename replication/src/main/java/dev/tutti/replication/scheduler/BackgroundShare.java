@@ -20,17 +20,28 @@ final class BackgroundShare {
     /** Fewer slow requests than this in a period say nothing about load. */
     private static final int MIN_SLOW_COUNT = 3;
 
+    /** The requests that background work has delayed form a queue, which needs about this long to drain. */
+    private static final long DRAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** Fast requests say nothing about a share that was unused for this long, so new work starts near the minimum. */
+    private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final double MAX_IDLE_SHARE_FACTOR = 2;
+
     private final double minShare;
     private volatile double share = 1;
     private volatile long lastUseNanos;
+    private volatile long lastUseAboveMinimumNanos;
     private long periodStartNanos;
     private long requestCount;
     private long slowCount;
+    private boolean hadRequests;
 
     /** @param minShare what background work keeps however slow live operations are, so that it always finishes */
     BackgroundShare(long nowNanos, double minShare) {
         this.minShare = minShare;
-        lastUseNanos = nowNanos - 2 * PERIOD_NANOS;
+        lastUseNanos = nowNanos;
+        lastUseAboveMinimumNanos = nowNanos - DRAIN_NANOS;
         periodStartNanos = nowNanos;
     }
 
@@ -49,12 +60,24 @@ final class BackgroundShare {
 
     /** Records that a shard has done more than a negligible amount of background work in this period. */
     void recordUse(long nowNanos) {
+        if (nowNanos - lastUseNanos > IDLE_NANOS) {
+            limitUnusedShare();
+        }
         lastUseNanos = nowNanos;
+        if (!isAtMinimum()) {
+            lastUseAboveMinimumNanos = nowNanos;
+        }
     }
 
-    /** Returns whether any shard's background work may have delayed an operation that ends now. */
-    boolean isInUse(long nowNanos) {
-        return nowNanos - lastUseNanos < 2 * PERIOD_NANOS;
+    private synchronized void limitUnusedShare() {
+        if (hadRequests) {
+            share = Math.min(share, MAX_IDLE_SHARE_FACTOR * minShare);
+        }
+    }
+
+    /** Returns whether any shard's background work beyond the minimum may have delayed an operation that ends now. */
+    boolean mayHaveCausedDelay(long nowNanos) {
+        return nowNanos - lastUseAboveMinimumNanos < DRAIN_NANOS;
     }
 
     /** Adds the requests that a shard finished since its last report, and adjusts the share once per period. */
@@ -68,6 +91,7 @@ final class BackgroundShare {
         boolean isSlow = slowCount >= MIN_SLOW_COUNT && slowCount > requestCount * MAX_SLOW_FRACTION;
         double adjusted = isSlow ? share * SHARE_DECREASE_FACTOR : share + RELATIVE_INCREMENT * minShare * periodCount;
         share = Math.clamp(adjusted, minShare, MAX_SHARE);
+        hadRequests = requestCount >= MIN_SLOW_COUNT;
         periodStartNanos = nowNanos;
         requestCount = 0;
         slowCount = 0;

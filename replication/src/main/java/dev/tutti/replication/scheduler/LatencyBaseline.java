@@ -30,7 +30,7 @@ final class LatencyBaseline {
         lastSampleNanos = nowNanos;
     }
 
-    /** Adds a request that ran while background work was at or below its floor. */
+    /** Adds a request that ran after background work had been at or below its floor for long enough to drain its queue. */
     void addSample(long nowNanos, long latencyNanos) {
         lastSampleNanos = nowNanos;
         double direction = latencyNanos > p99Nanos ? QUANTILE : QUANTILE - 1;

@@ -19,7 +19,7 @@ final class Throttle {
     }
 
     void recordLatency(long nowNanos, long latencyNanos) {
-        if (!share.isInUse(nowNanos) || share.isAtMinimum()) {
+        if (!share.mayHaveCausedDelay(nowNanos)) {
             baseline.addSample(nowNanos, latencyNanos);
         }
         operationCount++;

@@ -25,6 +25,8 @@ import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.DoubleStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PacedSchedulerTest {
     private static final long MILLISECOND_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -201,6 +203,29 @@ class PacedSchedulerTest {
         assertThat(measureShare()).isLessThan(1);
     }
 
+    /**
+     * Requests and a catch-up share one processor, as after a partition has healed. The queue that the catch-up causes
+     * outlasts it, and must not count as the latency without background work.
+     */
+    @ParameterizedTest
+    @ValueSource(doubles = {0.45, 0.6, 0.7, 0.78})
+    void keepsQueueShortIfRequestsShareTheProcessor(double requestLoad) {
+        var queue = new SharedProcessor(requestLoad);
+        startRequests(scheduler, queue::computeLatencyNanos);
+        simulation.runFor(WINDOW);
+
+        loop.requireSuccess(Futures.repeatWhile(
+                loop,
+                () -> scheduler
+                        .runOnLoop(JobKind.REPAIR, () -> cpuNanos += SLICE_NANOS)
+                        .thenCompose(_ -> loop.delay(SLICE_NANOS))
+                        .thenApply(_ -> true)));
+        simulation.runFor(WINDOW.multipliedBy(6));
+
+        assertThat(measureShare()).isGreaterThanOrEqualTo(BackgroundController.MIN_PROCESSOR_SHARE);
+        assertThat(Duration.ofNanos(queue.maxQueuedNanos)).isLessThan(Duration.ofMillis(50));
+    }
+
     @Test
     void doesNotLearnBaselineFromBackgroundWorkOfAnotherShard() {
         startEndlessJob(JobKind.COMPACTION);
@@ -309,6 +334,29 @@ class PacedSchedulerTest {
         long startNanos = usedNanos.getAsLong();
         simulation.runFor(WINDOW);
         return (double) (usedNanos.getAsLong() - startNanos) / WINDOW.toNanos();
+    }
+
+    /** Queues the work of requests and of slices that exceeds the elapsed time. */
+    private final class SharedProcessor {
+        private final double requestLoad;
+        private long updateNanos = loop.getClock().getMonotonicNanos();
+        private long countedCpuNanos;
+        private long queuedNanos;
+        private long maxQueuedNanos;
+
+        SharedProcessor(double requestLoad) {
+            this.requestLoad = requestLoad;
+        }
+
+        long computeLatencyNanos() {
+            long nowNanos = loop.getClock().getMonotonicNanos();
+            long spareNanos = (long) ((1 - requestLoad) * (nowNanos - updateNanos));
+            queuedNanos = Math.max(0, queuedNanos + cpuNanos - countedCpuNanos - spareNanos);
+            maxQueuedNanos = Math.max(maxQueuedNanos, queuedNanos);
+            countedCpuNanos = cpuNanos;
+            updateNanos = nowNanos;
+            return MILLISECOND_NANOS + queuedNanos;
+        }
     }
 
     /** A simulated loop whose clock shows cpuNanos as its processor time. */
