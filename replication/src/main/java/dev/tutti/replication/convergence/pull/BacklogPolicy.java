@@ -1,7 +1,6 @@
 package dev.tutti.replication.convergence.pull;
 
 import dev.tutti.replication.convergence.ConvergenceSettings;
-import dev.tutti.replication.convergence.state.PeerShard;
 import dev.tutti.replication.convergence.state.RangeReplica;
 import dev.tutti.replication.convergence.state.ReplicaLink;
 import java.util.List;
@@ -14,6 +13,9 @@ import java.util.function.Predicate;
 final class BacklogPolicy {
     /** A source is slow if the receiver waits longer than this part of a tick for its mean response. */
     private static final int SLOW_RESPONSES_PER_TICK = 2;
+
+    /** A cancelled pull drops the rows that it has staged, which pays only for a source that is this much faster. */
+    private static final int MIN_CANCEL_SPEEDUP = 4;
 
     private static final long NANOS_PER_MICRO = 1000;
 
@@ -59,7 +61,7 @@ final class BacklogPolicy {
             // The replica takes its source's completeHlcTime, which spares it the backlogs of the other peers.
             return maxCompleteHlcTime - link.getReportedCompleteHlcTime() > thresholdMicros
                     || (link.peer.wasSlowSourceSince(nowNanos - thresholdMicros * NANOS_PER_MICRO)
-                            && hasFasterSource(link, isPullable));
+                            && hasFasterSource(link, isPullable, Long.MAX_VALUE));
         }
         // Otherwise completeHlcTime follows the link that is furthest behind.
         return candidates.stream()
@@ -68,31 +70,40 @@ final class BacklogPolicy {
     }
 
     /**
-     * Returns whether pull should leave its ranges to other sources. Their last pulls were neither slow nor failed, so
-     * two slow sources cannot cancel each other's pulls in turn, and a failing source cannot keep cancelling a slow one.
+     * Cancels the pulls that should leave their ranges to other sources. Those sources' last pulls were neither slow nor failed,
+     * so two slow sources cannot cancel each other's pulls in turn, and a failing source cannot keep cancelling a slow one.
      */
-    boolean shouldCancel(Pull pull, Predicate<ReplicaLink> isPullable, long nowNanos) {
-        if (nowNanos - pull.getStartNanos() < settings.getStallThresholdMicros() * NANOS_PER_MICRO) {
-            return false;
+    void cancelSlowPulls(List<Pull> runningPulls, Predicate<ReplicaLink> isPullable, long nowNanos) {
+        List<Pull> longPulls = runningPulls.stream()
+                .filter(pull -> nowNanos - pull.getStartNanos() >= settings.getStallThresholdMicros() * NANOS_PER_MICRO)
+                .toList();
+        longPulls.forEach(pull -> recordSourceSpeed(pull, nowNanos));
+        for (Pull pull : longPulls) {
+            long maxResponseNanos = pull.getMeanResponseNanos() / MIN_CANCEL_SPEEDUP;
+            if (isSlow(pull)
+                    && 2
+                                    * pull.getLinks().stream()
+                                            .filter(link -> hasFasterSource(link, isPullable, maxResponseNanos))
+                                            .count()
+                            > pull.getLinks().size()) {
+                pull.cancel();
+            }
         }
-        recordSourceSpeed(pull, nowNanos);
-        List<ReplicaLink> links = pull.getLinks();
-        return pull.getSource().isSlowSource()
-                && 2
-                                * links.stream()
-                                        .filter(link -> hasFasterSource(link, isPullable))
-                                        .count()
-                        > links.size();
+    }
+
+    private boolean isSlow(Pull pull) {
+        return pull.getMeanResponseNanos() > settings.getTickNanos() / SLOW_RESPONSES_PER_TICK;
     }
 
     void recordSourceSpeed(Pull pull, long nowNanos) {
-        PeerShard source = pull.getSource();
-        source.recordSourceSpeed(
-                pull.getMeanResponseNanos() > settings.getTickNanos() / SLOW_RESPONSES_PER_TICK, nowNanos);
+        // A source that had no row to read may still be slow.
+        if (isSlow(pull) || pull.getTally().sourceRowCount() > 0) {
+            pull.getSource().recordSourceSpeed(isSlow(pull), pull.getMeanResponseNanos(), nowNanos);
+        }
     }
 
     /** Returns whether another peer that is neither slow nor failing can supply the backlog, so that link need not. */
-    private boolean hasFasterSource(ReplicaLink link, Predicate<ReplicaLink> isPullable) {
+    private boolean hasFasterSource(ReplicaLink link, Predicate<ReplicaLink> isPullable, long maxResponseNanos) {
         List<ReplicaLink> candidates =
                 link.replica.getLinks().stream().filter(isPullable).toList();
         long thresholdMicros = settings.getLagThresholdMicros();
@@ -101,6 +112,8 @@ final class BacklogPolicy {
                 findMaxCompleteHlcTime(candidates) - thresholdMicros);
         return candidates.stream()
                 .anyMatch(other -> !other.peer.isSlowSource()
+                        && !other.equals(link)
+                        && other.peer.getMeanResponseNanos() <= maxResponseNanos
                         && !other.peer.hasLastBacklogPullFailed()
                         && other.getReportedCompleteHlcTime() > minCompleteHlcTime);
     }

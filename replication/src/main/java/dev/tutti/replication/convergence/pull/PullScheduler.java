@@ -195,11 +195,10 @@ public final class PullScheduler {
             return;
         }
         slowPullCheckNanos = nowNanos;
-        for (Pull pull : Objects.requireNonNull(lanes.get(LaneKind.BACKLOG)).runningPulls) {
-            if (backlogPolicy.shouldCancel(pull, link -> isPullable(link, nowNanos), nowNanos)) {
-                pull.cancel();
-            }
-        }
+        backlogPolicy.cancelSlowPulls(
+                Objects.requireNonNull(lanes.get(LaneKind.BACKLOG)).runningPulls,
+                link -> isPullable(link, nowNanos),
+                nowNanos);
     }
 
     /** Returns the progress of pulling what was missed during an absence. */

@@ -49,6 +49,7 @@ public final class PeerShard {
     private long nextPullNanos;
     private boolean isSlowSource;
     private long sourceSpeedNanos;
+    private long meanResponseNanos;
     private boolean hasLastBacklogPullFailed;
 
     PeerShard(Endpoint endpoint, int nodeId, long diskId, RestartTracker restarts, long nowNanos) {
@@ -313,7 +314,8 @@ public final class PeerShard {
     }
 
     /** Records whether the peer is slow to answer the requests of a pull of a backlog. */
-    public void recordSourceSpeed(boolean isSlow, long nowNanos) {
+    public void recordSourceSpeed(boolean isSlow, long newMeanResponseNanos, long nowNanos) {
+        meanResponseNanos = newMeanResponseNanos;
         isSlowSource = isSlow;
         sourceSpeedNanos = nowNanos;
     }
@@ -321,6 +323,11 @@ public final class PeerShard {
     /** Returns the last value of {@link #recordSourceSpeed}, however old it is. */
     public boolean isSlowSource() {
         return isSlowSource;
+    }
+
+    /** Returns the last value of {@link #recordSourceSpeed}, or 0 if there is none. */
+    public long getMeanResponseNanos() {
+        return meanResponseNanos;
     }
 
     public boolean wasSlowSourceSince(long startNanos) {

@@ -95,6 +95,20 @@ class CatchUpCostTest {
         assertThat(getStatus(returning).unreadyRanges()).isEmpty();
     }
 
+    /** One survivor counts as slow, and the other just does not. */
+    @Test
+    void repeatsNoPullForASlightlyFasterSurvivor() {
+        long backlogRowCount = createBacklog(100);
+        network.setDropFilter(message -> isPageRequestTo(message, survivor)
+                ? delayMessage(message, Duration.ofMillis(60))
+                : isPageRequestTo(message, otherSurvivor) && delayMessage(message, Duration.ofMillis(35)));
+        returning.start();
+
+        scenario.converge();
+
+        assertThat(getStatus(returning).counters().receivedRowCount()).isEqualTo(backlogRowCount);
+    }
+
     @Test
     void finishesPullsFromSlowSurvivorIfTheOtherOneFails() {
         createBacklog(100);
