@@ -270,6 +270,12 @@ public final class PullScheduler {
                 candidates.clear(range);
                 continue;
             }
+            // A range without a quorum makes its whole batch bypass the background scheduler.
+            if (!batch.isEmpty()
+                    && ReadinessRules.isNeededForQuorum(replica)
+                            != ReadinessRules.isNeededForQuorum(batch.getFirst().replica)) {
+                continue;
+            }
             ReplicaLink link =
                     chooseLink(replica, kind, lane, batch.isEmpty() ? null : batch.getFirst().peer, nowNanos);
             if (link == null && batch.isEmpty() && lane.runningPulls.size() >= kind.maxSourcePullCount) {
@@ -405,7 +411,7 @@ public final class PullScheduler {
     }
 
     private Purpose choosePurpose(LaneKind kind, List<ReplicaLink> links) {
-        if (links.stream().anyMatch(link -> ReadinessRules.isNeededForQuorum(link.replica))) {
+        if (ReadinessRules.isNeededForQuorum(links.getFirst().replica)) {
             return Purpose.RECOVERY;
         }
         if (kind.isSnapshot()) {
