@@ -12,6 +12,8 @@ public enum ClusterFeature {
     KEYSPACE_FLOORS(6),
     /** A coordinator relays the pull of a read repair between two replicas that have no link. */
     RELAYED_PULLS(6),
+    /** A pull names the HLC times at which both replicas have admitted the same writes, and its source skips them. */
+    SKIPPED_EQUAL_TIMES(6),
     /** A joining node is a learner in a new keyspace also while a node departs, or if the factor is the highest so far. */
     LEARNERS_BESIDE_DEPARTURES(6),
     /** A shard fetches the observed log position of its disk outside a round, if need be through another node. */

@@ -1,5 +1,6 @@
 package dev.tutti.replication.convergence.pull;
 
+import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.replication.convergence.Convergence;
 import dev.tutti.replication.convergence.pull.PullProtocol.PullRequest;
@@ -110,7 +111,8 @@ public final class Pull {
     private PullProtocol.@Nullable EqualTimes collectEqualTimes() {
         List<HlcIntervals> times =
                 links.stream().map(ReplicaLink::getEqualTimes).toList();
-        return !times.stream().allMatch(HlcIntervals::isEmpty)
+        return context.getMetadata().isEnabled(ClusterFeature.SKIPPED_EQUAL_TIMES)
+                        && !times.stream().allMatch(HlcIntervals::isEmpty)
                 ? new PullProtocol.EqualTimes(source.getLastIncarnation(), times)
                 : null;
     }
