@@ -35,4 +35,6 @@ The same three heals then failed no request.
 
 **Cost.** If the check does not come, requests that need this replica wait for up to 1.5 s before they fail, once per withdrawal.
 
-**What remains.** By the code, a counter's round, a vote or a read repair that is between two steps at the moment of the withdrawal can still be refused. No run has examined that.
+## What remains
+
+By the code, a counter's round, a vote or a read repair that is between two steps at the moment of the withdrawal can still be refused. No run has examined that.
