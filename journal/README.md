@@ -366,11 +366,13 @@
 - [A replica's brief pause made requests fail that used to be only delayed](bugs/limits/brief-replica-pause-refuses-requests.md)
 - [Busy programs beside a node starved its collector](bugs/limits/busy-neighbor-starves-collector.md)
 - [Many conditions on one list delayed other clients](bugs/limits/conditions-decode-column-repeatedly.md)
+- [An overloaded node collapsed while its collector waited for a processor](bugs/limits/confined-collector-stalls-loops.md)
 - [The limits on a statement's cost refused statements that b18cc03 served](bugs/limits/cost-limits-refuse-valid-statements.md)
 - [Requests that waited at a replica held unreserved memory](bugs/limits/deferred-requests-unreserved.md)
 - [Sorted files exhausted the descriptors](bugs/limits/descriptor-exhaustion.md)
 - [Expensive reads that failed put their connections in the cheapest class](bugs/limits/failed-counts-look-cheap.md)
 - [A schema change after a failed one skipped the survey of the heaps](bugs/limits/heap-survey-skipped-after-timeout.md)
+- [A replica whose disk hung retained read repairs and transfer sessions without a bound](bugs/limits/hung-disk-retains-read-repairs.md)
 - [The warm-up behind an open port makes a nearly full disk refuse writes](bugs/limits/idle-warm-up-fills-disk.md)
 - [Statements that end at once blocked the loop](bugs/limits/inline-statements-block-loop.md)
 - [Invalid frames were accepted](bugs/limits/invalid-frames-accepted.md)
@@ -389,6 +391,7 @@
 - [A long prepared statement was compiled on the loop after each schema change](bugs/limits/recompilation-on-the-loop.md)
 - [One statement that repeats a value stopped the node](bugs/limits/repeated-value-expansion.md)
 - [Each reset connection logged a warning](bugs/limits/reset-connection-log-flood.md)
+- [SIGTERM waited for the start of the warm-up's scratch cluster](bugs/limits/sigterm-waits-for-warm-up.md)
 - [`COPY FROM` and scans behind deleted partitions were slow](bugs/limits/slow-import-and-scan.md)
 - [One slow survivor made healthy nodes refuse requests for other ranges](bugs/limits/slow-survivor-fails-other-ranges.md)
 - [Large values stopped a node with a small heap](bugs/limits/small-heap-hostile-load.md)

@@ -17,9 +17,22 @@ Cold code also started only a few statements in that time, which lost the batchi
 
 **Test.** `BoundedLoadTest.slowsBurst`. The batching on cold nodes has no test, since the simulator charges each message alike.
 
+## Lasting loads and slow replicas
+
+At first a bounded load was treated as an unbounded one after 5 s, and a pool for slow replicas refused when its queue had no memory.
+
+- **A backlog stays a burst while it does not grow** by more than a sixteenth over the peak of its first 2.5 s. A client whose requests time out sends new ones, so its backlog grows.
+  A driver without free stream ids and an unread socket do not grow, so either ends the burst after 5 s, as before. So does a wait of over 4 s.
+- **A connection whose queue for slow replicas is full waits at the gate**, and then in its socket. That holds only during a burst, while its statements there succeed, and while it has used no other range.
+
+Comparing each period with the one before was rejected on reading, since slow growth would pass for ever.
+
+**Cost.** A load that stays within a few percent of the capacity after a stall keeps that stall's backlog, of up to 4 s, where it was shed after 5 s. A request for another range can wait behind a held burst on its connection.
+The request path has one more null check.
+
+**Tests.** `slowsLastingBoundedLoad` and `slowsBurstOfLargeRequestsForSlowReplicas`, which failed before.
+
 ## What remains
 
-- After 5 s a bounded load is treated as an unbounded one. The gate cannot tell them apart: a Java driver that has run out of stream ids is bounded too, and its requests would all time out.
-- A pool for slow replicas refuses when its queue has no memory. Not reading the connection would delay its other ranges.
-
-`slowsLastingBoundedLoad` and `slowsBurstOfLargeRequestsForSlowReplicas` show them. No fix was built.
+A lasting bounded load is still refused if it fills the queues' memory or the driver's stream ids. The gate then sees the same requests as from an unbounded client, whose further ones would all time out
+in the socket or in the driver. `slowsLastingBoundedLoadOfLargeRequests` shows it.

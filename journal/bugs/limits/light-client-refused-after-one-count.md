@@ -12,7 +12,10 @@
 
 **Test.** `OverloadTest.servesLightClientAfterOneExpensiveRead`.
 
-## What remains
+## Several expensive reads
 
-After several expensive reads in a row, or without idle time, the connection stays in their class until some point reads have got through. `servesLightClientAfterTwoExpensiveReads` shows it.
+A second expensive read at first cancelled the outlier. Now the 16 cheap statements allow one reset of the estimate, however many expensive ones follow. The cost is the same, and
+`servesLightClientAfterTwoExpensiveReads` failed before.
+
+A connection that is never idle, or whose reset went to another expensive read, still waits in that class until one of its point reads has got through.
 An estimate that decays with time was not built: a fleet's periodic expensive reads would all start in the cheapest class. An estimate per statement needs the gate to decode waiting requests.

@@ -13,21 +13,36 @@ a heap of 1,400 MiB and a limit of 2,000 MiB. That is a larger share for the hea
 | 90 s after its return | 545; 560; 578 |
 | At a kill | 550 to 584 |
 
-**Cause, as far as it is known.** Nothing bounds this memory, and it did not fall after the overload. The block cache was empty, so the node had nothing to give back.
-On 50 idle nodes afterwards, glibc had 64 arenas with about 410 MiB, of which half was free. `jcmd System.trim_native_heap` returned 73 to 113 MiB.
-What allocates the further 100 MiB under overload was not measured. Socket buffers and the collector's tables are the suspects.
+**Reproduction.** Three nodes with those sizes shared six processors, and were told of eight. They had Native Memory Tracking, and different settings. An open-loop client offered three times their capacity
+for a minute, in which each node was paused for 7 s. The unchanged node reached 569 MiB.
 
-**Narrowed.** Two settings were tried once each, on a single node with six shards and a heap of 1,000 MiB, after 55 s at 15,000 operations/s:
+| Part | Size there | Could grow to | Now |
+|---|---|---|---|
+| Free blocks in 64 `malloc` arenas | About 150 MiB | Each arena's own peak. glibc raises its threshold for `mmap` to the largest freed block, so the collector's tables and Netty's chunks moved into them | Two arenas, and a fixed threshold of 128 KiB |
+| Socket buffers | 85 to 95 MiB | 70% of the heap's size for clients, and 8 MiB for each shard of each peer | One budget for both, of 128 MiB and a sixteenth of the heap. Netty's arenas follow it |
+| Read threads | 30 to 45 MiB in two other runs, where 96 started at once | 32 a shard, each with a stack and up to 1 MiB of the JDK's I/O buffer. The pool started one for each task, although others were idle | They start only if none is idle, and copy 128 KiB at a time |
+| The collector's tables | 35 to 47 MiB, with peaks of 81 | A share of the heap | Counted |
+| The compilers' arenas | Peaks of 87 MiB | The compiler's own node limit | Counted. A `MemLimit` would leave the largest methods of the request path unoptimized, and was not tried |
+| Code, classes and symbols | 130 MiB | | Counted |
 
-| Setting | Anonymous memory, MiB |
-|---|---|
-| 64 arenas, as on eight processors | 500 |
-| `MALLOC_ARENA_MAX=2` | 358 |
-| 64 arenas and `-XX:TrimNativeHeapInterval=5000` | 337 |
+Each row is one node of one of two runs. All but the first have the changes to threads and sockets.
 
-Neither is a bound, and neither was tried under overload. Their cost in latency was not measured: a trim locks each arena in turn, and with two arenas the loops share one with the compiler.
+| `malloc` arenas; threshold | Trim every 15 s | Highest anonymous memory in samples 6 s apart, MiB |
+|---|---|---|
+| 64; dynamic | Yes | 569 |
+| 64; dynamic | Yes | 484 |
+| 8; 128 KiB | No | 458 |
+| **2; 128 KiB** | **No** | **463** |
+| 2; 128 KiB | Yes | 443 |
+| 2; 64 KiB | No | 419 |
 
-`bin/tutti` now trims every 15 s, on the workers' processors. With an interval of 5 s, a node of three shards at 50,000 operations/s returned 6 to 59 MiB each time, in 10 to 54 ms of the trimming thread.
-The longer interval makes any delay from that rarer. It was not run on many machines or under overload, so it is not known whether it would have saved those nodes.
+**The trim is gone.** It saved 20 MiB, which is within the noise, cannot lower a peak between two trims, and would now lock an arena that the loops share.
+A threshold of 64 KiB would map the bitmap of each page of the heap separately, which on a large heap nears the kernel's limit on mappings.
 
-**Test.** None yet.
+**Fix.** The changes above. `NativeMemory` adds up the [allowances](../../../docs/internals/memory.md#outside-the-heap), 691 MiB for those nodes, and a node warns at its start if they do not fit.
+It does not refuse, because such a node runs until it is overloaded, and an upgrade must not stop it. `bin/tutti` refuses a fixed heap that leaves under 128 MiB: the kernel would kill that JVM before the node's code runs.
+
+**Cost.** A read of 1 MiB on a thread takes eight system calls instead of one. Loops share their `malloc` arena with the collector and the compilers; the effect on latency was not measured.
+Clients that do not read are disconnected sooner. The allowances for the JVM are measured and not enforced, and the kernel's socket buffers are not counted.
+
+**Tests.** `NativeMemoryTest`, `MemoryLimitTest` and `OnDemandThreadPoolTest`. The total, and the budget of the links to peers, have no test.

@@ -53,6 +53,10 @@ record DataShard(ShardContext context, Replica replica, Coordinator coordinator,
         var transport = new RelayingTransport(shardLoop.transport(), relays);
         var rpc = new Rpc(loop, transport);
         var metadata = new ShardMetadata(loop, cluster);
+        var diskHealth = new DiskHealth(
+                environment.control().eventLoop(),
+                environment.pendingSyncNanos(),
+                settings.request().timeout());
         var convergence = new Convergence(
                 settings.convergence(),
                 loop,
@@ -62,14 +66,11 @@ record DataShard(ShardContext context, Replica replica, Coordinator coordinator,
                 metadata,
                 scheduler,
                 disk,
+                diskHealth,
                 new RollbackHandover(loop, rpc, storage, cluster, settings));
         metadata.addListener(convergence::onMetadataChanged);
         // A peer's override reaches this replica through a round, perhaps long before the metadata records it.
         storage.setDataLossSource(() -> cluster.hasAcceptedDataLoss() || convergence.hasUnmergedReplica());
-        var diskHealth = new DiskHealth(
-                environment.control().eventLoop(),
-                environment.pendingSyncNanos(),
-                settings.request().timeout());
         var context =
                 new ShardContext(loop, transport, rpc, cluster, metadata, scheduler, storage, convergence, diskHealth);
         return convergence.start().thenApply(_ -> serve(context, environment, settings, suspicions));

@@ -27,11 +27,15 @@ import dev.tutti.server.backup.BackupSchedule;
 import dev.tutti.server.client.ClientListener;
 import dev.tutti.server.config.Configuration;
 import dev.tutti.server.config.ConfigurationException;
+import dev.tutti.server.config.NativeMemory;
 import dev.tutti.server.monitoring.NodeMonitor;
 import dev.tutti.server.monitoring.StatusCollector;
+import dev.tutti.server.runtime.CollectorAffinity;
 import dev.tutti.server.runtime.DiskFileSystem;
+import dev.tutti.server.runtime.FreeMemory;
 import dev.tutti.server.runtime.Linux;
 import dev.tutti.server.runtime.Sockets;
+import dev.tutti.server.runtime.ThreadPriorities;
 import dev.tutti.server.tuning.HeapPageCollapser;
 import dev.tutti.server.tuning.HeapTuner;
 import dev.tutti.server.warmup.ClassPreloader;
@@ -108,6 +112,9 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, StartupLis
         var dataDirectory = DataDirectory.lock(fileSystem, configuration.node().dataDirectory());
         try {
             int shardCount = dataDirectory.resolveShardCount(configuration.node());
+            new NativeMemory(Runtime.getRuntime().maxMemory(), shardCount)
+                    .describeShortage(new FreeMemory(Path.of("/")).measureLimitBytes())
+                    .ifPresent(LOGGER::warn);
             fileSystem.createStandbyFiles(dataDirectory.getPath(), shardCount);
             var server = new TuttiServer(
                     configuration.withOverrides(Map.of("shards", Integer.toString(shardCount))),
@@ -387,7 +394,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, StartupLis
                 && !hasWarmedUp
                 && stack.getAffinity().hasSpareProcessors();
         if (!defersWarmUp) {
-            stack.reserveProcessors();
+            reserveProcessors();
         }
         openClientPort(services);
         backups.start();
@@ -398,11 +405,29 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, StartupLis
                     fileSystem.getUsableBytes(dataDirectory.getPath()),
                     services.requestMonitor()::getOfferedRequestsPerSecond,
                     () -> stopSignal.isRaised() || state != ProcessState.SERVING);
-            stack.reserveProcessors();
+            reserveProcessors();
         }
         while (stopSignal.sleep(RELOAD_INTERVAL)) {
             heapTuner.tuneHeap();
             usableDiskBytes = fileSystem.getUsableBytes(dataDirectory.getPath());
+        }
+    }
+
+    private void reserveProcessors() {
+        stack.reserveProcessors();
+        if (stack.getAffinity().isActive()) {
+            Thread.ofPlatform().daemon().name("tutti-heap-watch").start(this::updateCollectorAffinityUntilStopped);
+        }
+    }
+
+    private void updateCollectorAffinityUntilStopped() {
+        stack.getAffinity().restrictWorker(Linux.CURRENT_THREAD);
+        ThreadPriorities.setCurrentThreadPriority(false);
+        var collectorAffinity = new CollectorAffinity(stack.getAffinity());
+        while (!stopSignal.isRaised()) {
+            collectorAffinity.updateAffinity();
+            // StopSignal.sleep allocates, and would stall with the loops.
+            LockSupport.parkNanos(CollectorAffinity.CHECK_INTERVAL.toNanos());
         }
     }
 

@@ -289,16 +289,29 @@ class TuttiServerTest {
         var secure = Configuration.load(credentials.getConfigurationFile(), Map.of());
         Path scratchDirectory = directory.resolve("scratch");
         var checkCount = new AtomicInteger();
+        // The fourth node starts during the load, and ends the checks of the first three nodes' start.
+        Path joinerDirectory = scratchDirectory.resolve("127.255.255.4");
 
         long requestCount = WarmUp.run(
                 secure,
                 new Demand(Double.MAX_VALUE, false),
                 computeDistantDeadline(),
                 scratchDirectory,
-                () -> checkCount.incrementAndGet() > 100);
+                () -> Files.exists(joinerDirectory) && checkCount.incrementAndGet() > 10);
 
         assertThat(requestCount).isPositive();
         assertThat(scratchDirectory).doesNotExist();
+    }
+
+    @Test
+    void endsWarmUpThatIsCancelledWhileTheScratchClusterStarts() {
+        assertThat(WarmUp.run(
+                        configuration,
+                        new Demand(Double.MAX_VALUE, false),
+                        computeDistantDeadline(),
+                        directory.resolve("scratch"),
+                        () -> true))
+                .isZero();
     }
 
     @Test

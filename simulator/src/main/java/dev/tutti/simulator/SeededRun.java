@@ -54,7 +54,11 @@ public final class SeededRun {
         try (var trace = new Trace(simulation, logLevel)) {
             Throwable failure = null;
             try {
-                runPhases(simulation, profile, history);
+                if (profile == FaultProfile.OVERLOAD) {
+                    new OverloadRun(simulation, history).run();
+                } else {
+                    runPhases(simulation, profile, history);
+                }
             } catch (RuntimeException | AssertionError | StackOverflowError e) {
                 failure = e;
             }

@@ -16,7 +16,7 @@ class SeededRunTest {
     private static final int REPLAYED_SEED_COUNT = 10;
 
     @ParameterizedTest
-    @CsvSource({"MIXED, 400", "OLD_DISKS, 150", "TIMED_PROOFS, 100"})
+    @CsvSource({"MIXED, 400", "OLD_DISKS, 150", "TIMED_PROOFS, 100", "OVERLOAD, 4"})
     void keepsEveryPromiseOnFixedSeeds(FaultProfile profile, int seedCount) {
         List<String> failures = LongStream.range(0, seedCount)
                 .parallel()

@@ -51,7 +51,7 @@ public final class AdmissionGate {
     /** A shorter wait for the loop alone is a burst, and no sign of overload. */
     private static final long MAX_BURST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    /** The queues of all shards aim at this fraction of the request pool's shared part, and a large backlog stays within twice that. */
+    /** The queues of all shards aim at this fraction of the request pool's shared part, and a large backlog stays within 2.5 times that. */
     private static final int POOL_SHARE_DIVISOR = 4;
 
     /** After its channel has paused, a connection's queue may still grow by this fraction of the target. */
@@ -106,7 +106,9 @@ public final class AdmissionGate {
 
     /** Returns whether a request that session has just received may start. If not, pass it to {@link #enqueue}. */
     public boolean mayStart(Session session) {
-        return hasTimeLeft() && pool.mayStart(session.getAccount());
+        return hasTimeLeft()
+                && pool.mayStart(session.getAccount())
+                && !session.getAccount().isHeld();
     }
 
     private long getBudgetNanos() {
@@ -151,7 +153,7 @@ public final class AdmissionGate {
         }
         boolean isFull = !pool.hasRoom(session.getAccount(), addedBytes, targetQueuedBytes);
         if (isFull) {
-            pool.burstDetector.recordBacklog(nowNanos);
+            pool.burstDetector.recordHiddenBacklog(nowNanos);
         }
         boolean shouldPause = isFull && mayPauseReading();
         boolean hasRoom = (!isFull || isBacklogSmall(pool) || (shouldPause && hasRoomForReadBytes(session, addedBytes)))
@@ -290,7 +292,7 @@ public final class AdmissionGate {
         slowReplicaPools.forEachPool(slotPool -> refuseExpiredRequests(slotPool, nowNanos));
         reservation.forceResize(pool.getQueuedBytes());
         if (!pausedChannels.isEmpty()) {
-            pool.burstDetector.recordBacklog(nowNanos);
+            pool.burstDetector.recordHiddenBacklog(nowNanos);
             resumeReading();
         }
         // A client may have resumed reading its responses, or a limit may have risen.

@@ -29,7 +29,7 @@ final class CostEstimate {
     /** A measured time may include a pause of the thread, so it counts for at most this many times the estimate. */
     private static final int MAX_LOOP_TIME_FACTOR = 4;
 
-    /** An expensive statement is an outlier if it follows this many of the cheapest class. */
+    /** Expensive statements are outliers if this many of the cheapest class came first, until the estimate is reset. */
     private static final int MIN_CHEAP_COUNT_BEFORE_OUTLIER = 16;
 
     private long consecutiveCheapCount;
@@ -73,14 +73,14 @@ final class CostEstimate {
         workNanos = (workNanos + nanos) >> 1;
         hasFinishedDataStatement |= isDataStatement;
         if (nanos >> SLOT_NANOS_BITS > 0) {
-            hasOutlier = consecutiveCheapCount >= MIN_CHEAP_COUNT_BEFORE_OUTLIER;
+            hasOutlier |= consecutiveCheapCount >= MIN_CHEAP_COUNT_BEFORE_OUTLIER;
             consecutiveCheapCount = 0;
         } else if (isDataStatement) {
             consecutiveCheapCount++;
         }
     }
 
-    /** Returns to the estimate for cheap statements if the last expensive one was an outlier. */
+    /** Returns to the estimate for cheap statements if the last expensive ones were outliers. */
     void discardOutlier() {
         if (hasOutlier) {
             hasOutlier = false;

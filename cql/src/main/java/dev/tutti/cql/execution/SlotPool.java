@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,10 @@ final class SlotPool {
 
         long queuedBytes;
 
+        /** While it holds, the connection starts no request. See {@link SlowReplicaPools}. */
+        @Nullable
+        BooleanSupplier holdCondition;
+
         private int runningCount;
         private int slotCount;
         private boolean isAwaitingTurn;
@@ -50,6 +55,19 @@ final class SlotPool {
         /** Returns whether the requests may be those with which a driver's control connection refreshes its schema. */
         boolean hasControlRequests() {
             return session.getCost().getClassIndex() == 0 && getRequestCount() <= MAX_CONTROL_REQUEST_COUNT;
+        }
+
+        boolean isHeld() {
+            if (holdCondition != null && !holdCondition.getAsBoolean()) {
+                holdCondition = null;
+            }
+            return holdCondition != null;
+        }
+
+        /** Returns whether the driver's stream ids bound the requests, so that the application may want to send more. */
+        private boolean isOutOfStreamIds() {
+            int streamIdCount = session.getStreamIdCount();
+            return session.getInFlightCount() >= streamIdCount - streamIdCount / IN_TRANSIT_DIVISOR;
         }
 
         /** The rest of a refresh does not wait until the client has read its one large response. */
@@ -82,6 +100,9 @@ final class SlotPool {
     }
 
     private static final int MAX_CONTROL_REQUEST_COUNT = 16;
+
+    /** This fraction of a connection's stream ids may belong to requests and responses on the network. */
+    private static final int IN_TRANSIT_DIVISOR = 64;
 
     /** Bounds what a class gains or loses from the time when it did not compete. */
     private static final long MAX_LEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -279,10 +300,13 @@ final class SlotPool {
         classes[classIndex].usedNanos += nanos;
     }
 
-    /** Returns whether the queues stay within targetBytes, or twice that if account has less than an equal share. */
+    /**
+     * Returns whether the queues stay within targetBytes, or 2.5 times that if account has less than an equal share. What
+     * the others have read before they could pause may take twice targetBytes.
+     */
     boolean hasRoom(Account account, long addedBytes, long targetBytes) {
         long equalizedBytes = (account.queuedBytes + addedBytes) * (waitingAccountCount + 1);
-        return queuedBytes + addedBytes <= (equalizedBytes <= targetBytes ? 2 : 1) * targetBytes;
+        return queuedBytes + addedBytes <= (equalizedBytes <= targetBytes ? 5 * targetBytes / 2 : targetBytes);
     }
 
     void enqueue(Account account, WaitingRequest request) {
@@ -364,7 +388,9 @@ final class SlotPool {
         for (int count = costClass.turns.size(); count > 0; count--) {
             Account account = costClass.turns.remove();
             if (account.session.isClosed()
-                    || ((hasSlot || isBelowEqualShare(account, costClass)) && account.acceptsResponses())) {
+                    || ((hasSlot || isBelowEqualShare(account, costClass))
+                            && account.acceptsResponses()
+                            && !account.isHeld())) {
                 leaveTurns(account);
                 return account;
             }
@@ -375,14 +401,20 @@ final class SlotPool {
 
     void updateBurstDetector(long nowNanos) {
         long maxWaitNanos = 0;
+        boolean isOutOfStreamIds = false;
         for (CostClass costClass : classes) {
             for (Account account : costClass.turns) {
                 maxWaitNanos = Math.max(
                         maxWaitNanos, nowNanos - account.requests.getFirst().receivedNanos());
+                isOutOfStreamIds |= account.isOutOfStreamIds();
             }
         }
         burstDetector.update(
-                maxWaitNanos, getRequestCount() > shard.getSettings().maxInFlightRequestsPerShard(), nowNanos);
+                maxWaitNanos,
+                getRequestCount(),
+                shard.getSettings().maxInFlightRequestsPerShard(),
+                isOutOfStreamIds,
+                nowNanos);
     }
 
     /** Refuses each account's oldest request for as long as isExpired holds. */

@@ -134,6 +134,9 @@ final class SlowReplicaPools {
             pool.limit.recordWait();
             if (hasRoom(account, request, nowNanos)) {
                 pool.enqueue(account, request);
+            } else if (shouldHoldConnection(account) && pool.getQueuedBytes() < 2 * targetQueuedBytes) {
+                pool.enqueue(account, request);
+                statement.getSession().getAccount().holdCondition = () -> shouldHoldConnection(account);
             } else {
                 pool.forgetAccountIfUnused(account);
                 request.refuse(0);
@@ -147,6 +150,19 @@ final class SlowReplicaPools {
         return !isExhaustingStreamIds(account, nowNanos)
                 && (!account.pool.hasWaitingRequests()
                         || account.pool.hasRoom(account, request.getQueuedBytes(), targetQueuedBytes));
+    }
+
+    /**
+     * Returns whether the connection's further requests should wait at the gate, and then in its socket, because the queue
+     * is full. That would delay its other ranges, so it takes a burst that succeeds, and no recent request for those.
+     */
+    private boolean shouldHoldConnection(SlotPool.Account account) {
+        WaitingRequest oldest = account.requests.peek();
+        return oldest != null
+                && !account.pool.hasRoom(account, oldest.getQueuedBytes(), targetQueuedBytes)
+                && account.pool.burstDetector.isBurst()
+                && getNowNanos() - account.lastSuccessNanos < MAX_BRIEF_WAIT_NANOS
+                && account.session.getAccount().lastSuccessNanos - oldest.receivedNanos() <= 0;
     }
 
     /** Returns whether the statements for slow replicas are about to take the stream ids that other ranges are using. */

@@ -8,6 +8,7 @@ import dev.tutti.core.runtime.BackgroundScheduler;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.Rpc;
+import dev.tutti.replication.DiskHealth;
 import dev.tutti.replication.convergence.pull.Auditor;
 import dev.tutti.replication.convergence.pull.PartitionRepairer;
 import dev.tutti.replication.convergence.pull.Pull;
@@ -104,6 +105,7 @@ public final class Convergence {
             Supplier<ClusterMetadata> metadataView,
             BackgroundScheduler scheduler,
             NodeDisk disk,
+            DiskHealth diskHealth,
             RestoredWrites.Sender restoredWriteSender) {
         this.disk = disk;
         int rangeCount = metadataView.get().getRangeCount();
@@ -136,7 +138,7 @@ public final class Convergence {
         pulls = new PullScheduler(
                 context, pullFactory, closedTimestampPublisher, purgeRules, discarder, this::requestProgress);
         transferProgress = new TransferProgressUpdater(context, table, pulls);
-        partitionRepairer = new PartitionRepairer(context, table, pullFactory, discarder, eligibility);
+        partitionRepairer = new PartitionRepairer(context, table, pullFactory, discarder, eligibility, diskHealth);
         readiness = new ReadinessTracker(context, table, store, rollbacks);
         coverage = new CoverageTracker(context, table, eligibility);
         auditor = new Auditor(context, table, pullFactory);

@@ -44,6 +44,9 @@ public final class TransferSource {
     private final TransferContext context;
     private final Map<Long, Session> sessions = new HashMap<>();
 
+    /** The closed sessions whose last slice still runs. On a hung disk it never ends, and they keep their memory. */
+    private int closingSessionCount;
+
     public TransferSource(TransferContext context) {
         this.context = context;
     }
@@ -95,7 +98,8 @@ public final class TransferSource {
             BooleanSupplier isValid,
             TransferMemory memory) {
         int maxSessionCount = context.settings().maxSessionCount();
-        if (sessions.size() >= maxSessionCount || (scope.purpose() == Purpose.READ_REPAIR && isAtReadRepairLimit())) {
+        if (sessions.size() + closingSessionCount >= maxSessionCount
+                || (scope.purpose() == Purpose.READ_REPAIR && isAtReadRepairLimit())) {
             memory.release();
             return CompletableFuture.failedFuture(new TransferException(
                     "the source has no session for " + scope.purpose() + " within maxSessionCount=" + maxSessionCount));
@@ -296,7 +300,9 @@ public final class TransferSource {
 
         void close() {
             if (sessions.remove(id) != null) {
+                closingSessionCount++;
                 var _ = runningSlice.whenComplete((_, _) -> {
+                    closingSessionCount--;
                     scanner.close();
                     memory.release();
                 });

@@ -3,6 +3,7 @@ package dev.tutti.server.internode;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.MessageType;
+import dev.tutti.server.runtime.Sockets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -26,6 +27,11 @@ final class RemoteLink implements TransportLink {
     private static final long FAILURE_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private static final int MAX_SMALL_MESSAGE_BYTES = 2 << 10;
+
+    /** A link may queue this much however many socket buffers are in use. */
+    private static final int MAX_UNCHECKED_BACKLOG_BYTES = 64 << 10;
+
+    private static final double MAX_LARGE_MESSAGE_BUFFER_SHARE = 0.9;
 
     /** Each stays blocked for over 200 ms at a time if the kernel's retransmission timeout cannot be lowered. */
     private static final int MAX_CONNECTION_COUNT = 8;
@@ -123,11 +129,22 @@ final class RemoteLink implements TransportLink {
 
     /** Small messages have room beyond the large ones, or one large value would fail the small requests behind it. */
     private boolean hasRoom(long backlogBytes, int messageBytes) {
+        if (backlogBytes > MAX_UNCHECKED_BACKLOG_BYTES && isBufferBudgetExhausted(messageBytes)) {
+            return false;
+        }
         if (backlogBytes < maxOutputBytes) {
             overshootBytes = Math.max(0, backlogBytes + messageBytes - maxOutputBytes);
             return true;
         }
         return messageBytes <= MAX_SMALL_MESSAGE_BYTES && backlogBytes < overshootBytes + maxOutputBytes * 5L / 4;
+    }
+
+    /** maxOutputBytes bounds one link, and a node has one for each shard of each peer. */
+    private boolean isBufferBudgetExhausted(int messageBytes) {
+        return sendingConnection != null
+                && sendingConnection.getUnsentBytes() > 0
+                && Sockets.getUsedBufferShare()
+                        > (messageBytes <= MAX_SMALL_MESSAGE_BYTES ? 1 : MAX_LARGE_MESSAGE_BUFFER_SHARE);
     }
 
     /** Starts an attempt if one is due. Returns false if the previous attempt failed recently. */

@@ -16,7 +16,9 @@ final class DiskFileHandle implements DirectReadable {
     static final int NO_DESCRIPTOR = -1;
 
     /** The JDK copies each transfer through a native buffer of its size, which it then keeps for the thread. */
-    private static final int MAX_TRANSFER_BYTES = 1 << 20;
+    private static final int MAX_READ_TRANSFER_BYTES = 128 << 10;
+
+    private static final int MAX_PREFETCH_BYTES = 1 << 20;
 
     /** Copying this much from the page cache holds an event loop about as long as sending it does. */
     private static final int MAX_NON_BLOCKING_READ_BYTES = 2 << 20;
@@ -64,11 +66,16 @@ final class DiskFileHandle implements DirectReadable {
 
     @Override
     public void read(long position, byte[] target, int offset, int length) throws IOException {
-        for (int readBytes = 0; readBytes < length; ) {
-            int pieceLength = Math.min(length - readBytes, MAX_TRANSFER_BYTES);
-            prefetchBytes(
-                    position + readBytes, pieceLength + (pieceLength < MIN_SCAN_READ_BYTES ? 0 : READ_AHEAD_BYTES));
-            int byteCount = readOnce(wrap(target, offset + readBytes, length - readBytes), position + readBytes);
+        for (int readBytes = 0, prefetchedBytes = 0; readBytes < length; ) {
+            if (readBytes >= prefetchedBytes) {
+                int pieceLength = Math.min(length - readBytes, MAX_PREFETCH_BYTES);
+                prefetchBytes(
+                        position + readBytes, pieceLength + (pieceLength < MIN_SCAN_READ_BYTES ? 0 : READ_AHEAD_BYTES));
+                prefetchedBytes = readBytes + pieceLength;
+            }
+            int byteCount = readOnce(
+                    ByteBuffer.wrap(target, offset + readBytes, Math.min(length - readBytes, MAX_READ_TRANSFER_BYTES)),
+                    position + readBytes);
             if (byteCount < 0) {
                 throw new EOFException(path + " ends before position=" + position + " plus length=" + length);
             }
@@ -156,7 +163,8 @@ final class DiskFileHandle implements DirectReadable {
             for (int writtenBytes = 0; writtenBytes < length; ) {
                 long piecePosition = position + writtenBytes;
                 int pieceLength = channel.write(
-                        wrap(source, offset + writtenBytes, Math.min(length - writtenBytes, WRITE_BACK_BYTES)),
+                        ByteBuffer.wrap(
+                                source, offset + writtenBytes, Math.min(length - writtenBytes, WRITE_BACK_BYTES)),
                         piecePosition);
                 if (writesBack && pieceLength == WRITE_BACK_BYTES) {
                     useDescriptor(number -> Linux.writeBack(number, piecePosition, pieceLength));
@@ -212,10 +220,6 @@ final class DiskFileHandle implements DirectReadable {
             descriptorLock.unlockWrite(stamp);
         }
         channel.close();
-    }
-
-    private static ByteBuffer wrap(byte[] array, int offset, int length) {
-        return ByteBuffer.wrap(array, offset, Math.min(length, MAX_TRANSFER_BYTES));
     }
 
     /** The JDK reports errno only as text, which the locale may translate, so the free space is a second criterion. */

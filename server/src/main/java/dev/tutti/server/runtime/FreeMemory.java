@@ -3,6 +3,7 @@ package dev.tutti.server.runtime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +18,7 @@ import org.slf4j.LoggerFactory;
  *
  * @param root the directory that holds proc and sys
  */
-record FreeMemory(Path root) {
+public record FreeMemory(Path root) {
     private static final Logger LOGGER = LoggerFactory.getLogger(FreeMemory.class);
 
     /** This part of each limit is left for the page cache of new files, and for growth between two measurements. */
@@ -52,6 +53,30 @@ record FreeMemory(Path root) {
         Map<String, Long> machine = readStatistics(root.resolve("proc/meminfo"));
         long totalBytes = machine.getOrDefault("MemTotal:", 0L) << 10;
         long unreservedBytes = (machine.getOrDefault("MemAvailable:", 0L) << 10) - computeReserveBytes(totalBytes);
+        for (Group group : listLimitedGroups(totalBytes)) {
+            unreservedBytes = Math.min(unreservedBytes, measureGroup(group));
+        }
+        return unreservedBytes;
+    }
+
+    /** Returns the machine's memory or the lowest limit of a cgroup, or Long.MAX_VALUE if that cannot be determined. */
+    public long measureLimitBytes() {
+        try {
+            long totalBytes = readStatistics(root.resolve("proc/meminfo")).getOrDefault("MemTotal:", 0L) << 10;
+            return listLimitedGroups(totalBytes).stream()
+                    .mapToLong(Group::limitBytes)
+                    .min()
+                    .orElse(totalBytes);
+        } catch (IOException | NumberFormatException e) {
+            LOGGER.debug("Cannot read the memory limit: {}", e.toString());
+            return Long.MAX_VALUE;
+        }
+    }
+
+    private record Group(Path directory, Version version, long limitBytes) {}
+
+    private List<Group> listLimitedGroups(long machineBytes) throws IOException {
+        var groups = new ArrayList<Group>();
         for (String line : Files.readAllLines(root.resolve("proc/self/cgroup"))) {
             String[] fields = line.split(":", 3);
             if (fields[1].isEmpty() || List.of(fields[1].split(",")).contains("memory")) {
@@ -61,29 +86,34 @@ record FreeMemory(Path root) {
                 for (Path group = mount.resolve(fields[2].substring(1));
                         group != null && group.startsWith(mount);
                         group = group.getParent()) {
-                    unreservedBytes = Math.min(unreservedBytes, measureGroup(group, version, totalBytes));
+                    long limitBytes = readLimitBytes(group, version);
+                    if (limitBytes < machineBytes) {
+                        groups.add(new Group(group, version, limitBytes));
+                    }
                 }
             }
         }
-        return unreservedBytes;
+        return groups;
     }
 
-    private static long measureGroup(Path group, Version version, long machineBytes) throws IOException {
-        long limitBytes = machineBytes;
+    private static long readLimitBytes(Path group, Version version) throws IOException {
+        long limitBytes = Long.MAX_VALUE;
         for (String name : version.limitFiles()) {
             limitBytes = Files.exists(group.resolve(name))
                     ? Math.min(limitBytes, readByteCount(group.resolve(name)))
                     : limitBytes;
         }
-        if (limitBytes == machineBytes) {
-            return Long.MAX_VALUE;
-        }
-        Map<String, Long> statistics = readStatistics(group.resolve("memory.stat"));
+        return limitBytes;
+    }
+
+    private static long measureGroup(Group group) throws IOException {
+        Version version = group.version();
+        Map<String, Long> statistics = readStatistics(group.directory().resolve("memory.stat"));
         long pageCacheBytes = Stream.of("active_file", "inactive_file")
                 .mapToLong(name -> statistics.getOrDefault(version.statisticPrefix() + name, 0L))
                 .sum();
-        long usedBytes = readByteCount(group.resolve(version.usageFile())) - pageCacheBytes;
-        return limitBytes - usedBytes - computeReserveBytes(limitBytes);
+        long usedBytes = readByteCount(group.directory().resolve(version.usageFile())) - pageCacheBytes;
+        return group.limitBytes() - usedBytes - computeReserveBytes(group.limitBytes());
     }
 
     private static long computeReserveBytes(long limitBytes) {

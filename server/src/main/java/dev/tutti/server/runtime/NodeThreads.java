@@ -42,13 +42,13 @@ public final class NodeThreads implements AutoCloseable {
             String namePrefix, int shardCount, ProcessorAffinity affinity, Consumer<Throwable> failureListener) {
         this.namePrefix = namePrefix;
         this.affinity = affinity;
-        Executor readPool = createPool(namePrefix + "-read-", READ_THREADS_PER_SHARD * shardCount, false);
+        Executor readPool = createReadPool(namePrefix + "-read-", shardCount);
         ThreadPoolExecutor backgroundPool =
                 createPool(namePrefix + "-background-", BACKGROUND_THREADS_PER_SHARD * shardCount + 1, true);
         // Starting a thread blocks the submitting loop until that thread has had a processor.
         backgroundPool.allowCoreThreadTimeOut(false);
         var _ = backgroundPool.prestartAllCoreThreads();
-        ExecutorService backupPool = createPool(namePrefix + "-backup-", READ_THREADS_PER_SHARD * shardCount, false);
+        ExecutorService backupPool = createReadPool(namePrefix + "-backup-", shardCount);
         ExecutorService copyPool = createPool(namePrefix + "-copy-", BACKGROUND_THREADS_PER_SHARD * shardCount, true);
         backupPools = List.of(backupPool, copyPool);
         var memoryBudget = HeapDivision.ofThisProcess(shardCount).createMemoryBudget();
@@ -172,6 +172,15 @@ public final class NodeThreads implements AutoCloseable {
             affinity.restrictWorker(Linux.CURRENT_THREAD);
             task.run();
         });
+    }
+
+    private ExecutorService createReadPool(String namePrefix, int shardCount) {
+        var pool = new OnDemandThreadPool(
+                READ_THREADS_PER_SHARD * shardCount,
+                IDLE_THREAD_TIMEOUT_SECONDS,
+                createThreadFactory(namePrefix, false));
+        pools.add(pool);
+        return pool;
     }
 
     /**

@@ -73,8 +73,12 @@ public final class ProcessorAffinity {
 
     /** Lets the current thread run on every processor. */
     void releaseLoop() {
+        releaseThread(Linux.CURRENT_THREAD);
+    }
+
+    void releaseThread(int threadId) {
         if (isActive()) {
-            Linux.setAffinity(Linux.CURRENT_THREAD, processors);
+            Linux.setAffinity(threadId, processors);
         }
     }
 

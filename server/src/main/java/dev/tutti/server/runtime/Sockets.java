@@ -1,5 +1,6 @@
 package dev.tutti.server.runtime;
 
+import dev.tutti.server.config.NativeMemory;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -37,13 +38,33 @@ public final class Sockets {
     /** Keeps one busy client from delaying the others, and lets backpressure act between reads. */
     private static final int MAX_CLIENT_READS_PER_ITERATION = 2;
 
+    private static final long MAX_BUFFER_BYTES = Math.min(
+            PlatformDependent.maxDirectMemory(),
+            NativeMemory.computeSocketBufferBytes(Runtime.getRuntime().maxMemory()));
+
+    /** Each arena that a thread has used keeps a chunk of 4 MiB. Those stay within an eighth of the budget. */
+    private static final long BUFFER_BYTES_PER_ARENA = 32 << 20;
+
+    static final PooledByteBufAllocator ALLOCATOR = new PooledByteBufAllocator(
+            true,
+            PooledByteBufAllocator.defaultNumHeapArena(),
+            Math.clamp(
+                    MAX_BUFFER_BYTES / BUFFER_BYTES_PER_ARENA,
+                    1,
+                    2 * Runtime.getRuntime().availableProcessors()),
+            PooledByteBufAllocator.defaultPageSize(),
+            PooledByteBufAllocator.defaultMaxOrder(),
+            PooledByteBufAllocator.defaultSmallCacheSize(),
+            PooledByteBufAllocator.defaultNormalCacheSize(),
+            PooledByteBufAllocator.defaultUseCacheForAllThreads());
+
     private static final Map<ChannelOption<?>, Object> OPTIONS = Map.of(
             ChannelOption.TCP_NODELAY,
             true,
             ChannelOption.SO_KEEPALIVE,
             true,
             ChannelOption.ALLOCATOR,
-            PooledByteBufAllocator.DEFAULT,
+            ALLOCATOR,
             ChannelOption.RECVBUF_ALLOCATOR,
             new ReadBufferAllocator(MAX_PEER_READS_PER_ITERATION));
 
@@ -110,10 +131,9 @@ public final class Sockets {
         return binding.channel();
     }
 
-    /** Returns the part of the JVM's direct memory limit, which defaults to the heap size, that socket buffers take. */
+    /** Returns the part of their budget that the socket buffers take. */
     public static double getUsedBufferShare() {
-        return (double) PooledByteBufAllocator.DEFAULT.metric().usedDirectMemory()
-                / PlatformDependent.maxDirectMemory();
+        return (double) ALLOCATOR.metric().usedDirectMemory() / MAX_BUFFER_BYTES;
     }
 
     public static InetSocketAddress createAddress(String ipLiteral, int port) {

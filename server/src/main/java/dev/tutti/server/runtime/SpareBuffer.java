@@ -1,7 +1,6 @@
 package dev.tutti.server.runtime;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.util.concurrent.FastThreadLocal;
 
 /**
@@ -24,7 +23,7 @@ final class SpareBuffer extends FastThreadLocal<ByteBuf> {
 
     @Override
     protected ByteBuf initialValue() {
-        return PooledByteBufAllocator.DEFAULT.directBuffer(CAPACITY_BYTES, CAPACITY_BYTES);
+        return Sockets.ALLOCATOR.directBuffer(CAPACITY_BYTES, CAPACITY_BYTES);
     }
 
     @Override

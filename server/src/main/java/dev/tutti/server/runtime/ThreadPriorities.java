@@ -13,6 +13,7 @@ import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -172,6 +173,17 @@ public final class ThreadPriorities {
                 affinity.restrictWorker(threadId);
             }
         });
+    }
+
+    /** Returns the kernel's ids of the concurrent collector's threads, which all start with the JVM. */
+    static List<Integer> listCollectorThreads() {
+        var threadIds = new ArrayList<Integer>();
+        forEachThread((name, threadId) -> {
+            if (startsWithAny(name, COLLECTOR_PREFIXES)) {
+                threadIds.add(threadId);
+            }
+        });
+        return threadIds;
     }
 
     private static boolean startsWithAny(String name, List<String> prefixes) {

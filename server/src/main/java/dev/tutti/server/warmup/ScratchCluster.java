@@ -28,6 +28,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import javax.net.SocketFactory;
 
@@ -39,6 +40,7 @@ final class ScratchCluster implements AutoCloseable {
     private static final List<String> ADDRESSES =
             List.of("127.255.255.1", "127.255.255.2", "127.255.255.3", "127.255.255.4");
     private static final int FOUNDING_NODE_COUNT = 3;
+    private static final long CANCELLATION_CHECK_MILLIS = 20;
 
     /** The JVM compiles a method after 200 calls, and checks the count at every 128th. */
     private static final int STATUS_REQUEST_COUNT = 300;
@@ -93,8 +95,12 @@ final class ScratchCluster implements AutoCloseable {
         deleteDirectory();
     }
 
-    /** Starts the first three nodes, and returns a client of each. */
-    List<PipelinedClient> start(long deadlineNanos)
+    /**
+     * Starts the first three nodes, and returns a client of each.
+     *
+     * @throws TimeoutException once isOver holds
+     */
+    List<PipelinedClient> start(BooleanSupplier isOver)
             throws IOException, GeneralSecurityException, InterruptedException, ExecutionException, TimeoutException {
         if (hasCredentials()) {
             var _ = credentials.generate(ADDRESSES);
@@ -102,15 +108,27 @@ final class ScratchCluster implements AutoCloseable {
         for (String address : ADDRESSES.subList(0, FOUNDING_NODE_COUNT)) {
             var _ = launchNode(address);
             // A node that asks the seed before it has founded the cluster would wait for a retry.
-            var _ = nodes.getFirst().startup().get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+            var _ = awaitStartup(nodes.getFirst(), isOver);
         }
         for (Node node : nodes) {
-            NodeStack.Services services = node.startup().get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+            NodeStack.Services services = awaitStartup(node, isOver);
             clients.add(connect(node.stack()
                     .openClientPort(services, Sockets.createAddress(node.address(), 0))
                     .getAddress()));
         }
         return clients;
+    }
+
+    private static NodeStack.Services awaitStartup(Node node, BooleanSupplier isOver)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        while (!isOver.getAsBoolean()) {
+            try {
+                return node.startup().get(CANCELLATION_CHECK_MILLIS, TimeUnit.MILLISECONDS);
+            } catch (TimeoutException _) {
+                // isOver decides when the wait ends.
+            }
+        }
+        throw new TimeoutException();
     }
 
     /** Stops the third node without notice to the others, as in a crash, and returns its client. */

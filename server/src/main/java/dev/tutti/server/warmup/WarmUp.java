@@ -151,14 +151,17 @@ public final class WarmUp {
             BooleanSupplier isCancelled) {
         BooleanSupplier isOver = () -> isCancelled.getAsBoolean() || hasPassed(deadlineNanos);
         try (var cluster = new ScratchCluster(scratchDirectory, configuration, plan)) {
-            var load = new SyntheticLoad(cluster.start(deadlineNanos));
+            var load = new SyntheticLoad(cluster.start(isOver));
             long requestCount = load.runBatches();
             requestCount += plan.hasRehearsals() ? rehearseEvents(cluster, load, isOver) : 0;
             requestCount += plan.waitsForCompiler() ? runUntilCompiled(load, requestCount, isOver) : 0;
             LOGGER.info("Warmed up with {} requests", requestCount);
             return requestCount;
         } catch (TimeoutException _) {
-            LOGGER.info("The scratch cluster did not start within warm_up_timeout");
+            LOGGER.info(
+                    isCancelled.getAsBoolean()
+                            ? "The warm-up was cancelled"
+                            : "The scratch cluster did not start within warm_up_timeout");
         } catch (IOException | GeneralSecurityException | ExecutionException | RuntimeException e) {
             LOGGER.warn("The warm-up failed, so the first requests will be slow: {}", e.toString());
         } catch (InterruptedException _) {

@@ -41,6 +41,7 @@ class FreeMemoryTest {
                         .formatted(1100 * MIB, 400 * MIB, 500 * MIB, 200 * MIB));
 
         assertThat(new FreeMemory(root).measureUnreservedBytes()).isEqualTo((1400 - 690 - 192) * MIB);
+        assertThat(new FreeMemory(root).measureLimitBytes()).isEqualTo(1400 * MIB);
     }
 
     @Test

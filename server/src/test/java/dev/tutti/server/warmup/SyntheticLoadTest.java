@@ -21,7 +21,8 @@ class SyntheticLoadTest {
     void serverAcceptsEveryStatementInEveryForm(@TempDir Path directory) throws Exception {
         Configuration configuration = Configuration.load(null, Map.of("shards", "1"));
         try (var cluster = new ScratchCluster(directory.resolve("scratch"), configuration, WarmUpPlan.REQUESTS)) {
-            List<PipelinedClient> clients = cluster.start(System.nanoTime() + TimeUnit.MINUTES.toNanos(2));
+            long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(2);
+            List<PipelinedClient> clients = cluster.start(() -> System.nanoTime() - deadlineNanos > 0);
             var _ = new SyntheticLoad(clients);
             PipelinedClient client = clients.getFirst();
             var random = new SplittableRandom(1);

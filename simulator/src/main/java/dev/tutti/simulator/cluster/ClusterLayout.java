@@ -6,7 +6,9 @@ import dev.tutti.replication.NodeSettings;
 import dev.tutti.replication.convergence.ConvergenceSettings;
 import dev.tutti.replication.request.RequestSettings;
 import dev.tutti.replication.transfer.TransferSettings;
+import dev.tutti.storage.StorageSettings;
 import java.time.Duration;
+import java.util.function.IntFunction;
 
 /**
  * How a simulated cluster starts.
@@ -79,8 +81,19 @@ public record ClusterLayout(
 
     public ClusterLayout withRequestTimeout(Duration timeout) {
         RequestSettings old = settings.request();
-        var request = new RequestSettings(
-                timeout, old.minHedgeDelay(), old.maxInFlightCount(), old.maxInFlightBytes(), old.maxHintBytes());
+        return withRequestSettings(new RequestSettings(
+                timeout, old.minHedgeDelay(), old.maxInFlightCount(), old.maxInFlightBytes(), old.maxHintBytes()));
+    }
+
+    public ClusterLayout withRequestSettings(RequestSettings request) {
+        return withSettings(settings.storageByRangeCount(), request);
+    }
+
+    public ClusterLayout withStorage(IntFunction<StorageSettings> storageByRangeCount) {
+        return withSettings(storageByRangeCount, settings.request());
+    }
+
+    private ClusterLayout withSettings(IntFunction<StorageSettings> storageByRangeCount, RequestSettings request) {
         return new ClusterLayout(
                 nodeCount,
                 rackCount,
@@ -88,7 +101,7 @@ public record ClusterLayout(
                 replicationFactor,
                 graceSeconds,
                 maxDiskLatency,
-                new NodeSettings(settings.cluster(), settings.storageByRangeCount(), settings.convergence(), request));
+                new NodeSettings(settings.cluster(), storageByRangeCount, settings.convergence(), request));
     }
 
     private ClusterLayout withClusterOptions(

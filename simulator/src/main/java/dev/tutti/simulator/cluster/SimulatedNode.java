@@ -52,6 +52,7 @@ public final class SimulatedNode implements StartupListener {
     private @Nullable SeedClient seedClient;
     private boolean isRetired;
     private boolean isLeaving;
+    private long memoryBudgetBytes = SimulatedProcess.DEFAULT_MEMORY_BUDGET_BYTES;
 
     SimulatedNode(SimulatedCluster cluster, SimulatedMachine machine, String rack, int shardCount) {
         this.cluster = cluster;
@@ -166,6 +167,11 @@ public final class SimulatedNode implements StartupListener {
         this.replacedAddress = replacedAddress;
     }
 
+    /** Applies from the next start. */
+    public void setMemoryBudgetBytes(long newMemoryBudgetBytes) {
+        memoryBudgetBytes = newMemoryBudgetBytes;
+    }
+
     public void start() {
         start(cluster.selectSeeds());
     }
@@ -176,6 +182,7 @@ public final class SimulatedNode implements StartupListener {
         process = newProcess;
         seeds = newSeeds;
         newProcess.setMaxDiskLatencyNanos(cluster.getLayout().maxDiskLatency().toNanos());
+        newProcess.setMemoryBudgetBytes(memoryBudgetBytes);
         newProcess.addExitListener(this::handleExit);
         newProcess.setFailureHandler(failure -> cluster.handleNodeFailure(this, failure));
         var environment = new NodeEnvironment(

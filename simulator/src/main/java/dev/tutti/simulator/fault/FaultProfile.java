@@ -9,9 +9,12 @@ public enum FaultProfile {
     OLD_DISKS,
 
     /** The same with trust_timed_disk_proofs on, under which a QUORUM request may miss what an unnoticed image lost. */
-    TIMED_PROOFS;
+    TIMED_PROOFS,
+
+    /** Instead of those, an overload of nodes whose work takes time, at times beside a down node. */
+    OVERLOAD;
 
     public boolean favoursOldDisks() {
-        return this != MIXED;
+        return this == OLD_DISKS || this == TIMED_PROOFS;
     }
 }

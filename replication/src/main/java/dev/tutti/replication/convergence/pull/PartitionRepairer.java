@@ -4,6 +4,7 @@ import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.Tokens;
 import dev.tutti.core.runtime.Endpoint;
+import dev.tutti.replication.DiskHealth;
 import dev.tutti.replication.convergence.Convergence;
 import dev.tutti.replication.convergence.pull.PullProtocol.PartitionRepairRequest;
 import dev.tutti.replication.convergence.recovery.Discarder;
@@ -41,6 +42,7 @@ public final class PartitionRepairer {
     private final Pull.Factory pullFactory;
     private final Discarder discarder;
     private final ReplicaEligibility eligibility;
+    private final DiskHealth diskHealth;
     private final Map<PartitionRepairRequest, RunningRepair> runningRepairs = new HashMap<>();
     private long repairCount;
 
@@ -49,7 +51,9 @@ public final class PartitionRepairer {
             ReplicaTable table,
             Pull.Factory pullFactory,
             Discarder discarder,
-            ReplicaEligibility eligibility) {
+            ReplicaEligibility eligibility,
+            DiskHealth diskHealth) {
+        this.diskHealth = diskHealth;
         this.context = context;
         this.eligibility = eligibility;
         this.discarder = discarder;
@@ -78,6 +82,10 @@ public final class PartitionRepairer {
     }
 
     private CompletableFuture<Long> handleRequest(Endpoint coordinator, PartitionRepairRequest request) {
+        // A pull would never end, and would retain its rows and every request that waits for it.
+        if (diskHealth.isHung()) {
+            return CompletableFuture.failedFuture(new TransferException("the replica's disk hangs"));
+        }
         RunningRepair running = runningRepairs.get(request);
         if (running == null) {
             return startRepair(coordinator, request);

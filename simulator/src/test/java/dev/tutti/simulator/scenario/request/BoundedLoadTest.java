@@ -31,14 +31,18 @@ class BoundedLoadTest {
     }
 
     @Test
-    @ExpectedFailure(ERRORS)
     void slowsLastingBoundedLoad() {
         checkLoad(3, 0, Duration.ofSeconds(6));
     }
 
-    /** With four nodes, the statements move to a pool for slow replicas. */
     @Test
     @ExpectedFailure(ERRORS)
+    void slowsLastingBoundedLoadOfLargeRequests() {
+        checkLoad(3, LARGE_PADDING_LENGTH, Duration.ofSeconds(6));
+    }
+
+    /** With four nodes, the statements move to a pool for slow replicas. */
+    @Test
     void slowsBurstOfLargeRequestsForSlowReplicas() {
         checkLoad(4, LARGE_PADDING_LENGTH, Duration.ZERO);
     }
@@ -58,7 +62,8 @@ class BoundedLoadTest {
                 .forEach(node -> node.getProcess().setWorkCosts(new WorkCosts(300_000, 0)));
         String text = "UPDATE music.small SET v = 1 WHERE k = 0" + " ".repeat(paddingLength);
         StatementLoad load = StatementLoad.startClosedLoop(scenario.simulation, clients, 1_000, () -> text);
-        scenario.simulation.runFor(duration);
+        // A refusal takes no time, so the client would repeat it millions of times.
+        var _ = scenario.simulation.tryRunUntil(() -> !load.getErrorCounts().isEmpty(), duration);
         load.stopAndWait();
 
         assertThat(load.getErrorCounts()).as(ERRORS).isEmpty();

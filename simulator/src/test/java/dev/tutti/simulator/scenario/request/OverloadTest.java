@@ -7,16 +7,13 @@ import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.simulator.statement.CqlClient;
 import dev.tutti.simulator.statement.FrontEnds;
+import dev.tutti.simulator.statement.HeavyStatement;
 import dev.tutti.simulator.statement.StatementLoad;
-import dev.tutti.testkit.junit.ExpectedFailure;
 import dev.tutti.testkit.simulation.WorkCosts;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.IntFunction;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -24,13 +21,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** On nodes whose work takes time, no kind of expensive statement starves a light client or lowers the useful rate. */
 class OverloadTest {
     private static final Duration DRIVER_TIMEOUT = Duration.ofSeconds(2);
-    private static final int ROW_COUNT = 1_000;
 
-    /**
-     * @param byteNanos see {@link WorkCosts}; a byte of a description takes longer to produce than one of a row
-     * @param statements takes a number that differs between calls
-     */
-    record Load(int connectionCount, int inFlightCount, long byteNanos, IntFunction<String> statements) {}
+    record Load(int connectionCount, int inFlightCount, HeavyStatement statement) {}
 
     private final Scenario scenario = new Scenario(1, 4, 3);
     private final FrontEnds frontEnds = new FrontEnds(scenario.cluster);
@@ -41,28 +33,12 @@ class OverloadTest {
 
     private int statementCount;
 
-    static Stream<Named<Load>> listLoads() {
+    static Stream<Load> listLoads() {
         return Stream.of(
-                Named.of("pipelined DESCRIBE", new Load(1, 1_000, 1_000, _ -> "DESCRIBE SCHEMA")),
-                Named.of(
-                        "schema refreshes",
-                        new Load(300, 4, 1_000, _ -> "SELECT table_name, kind FROM system_schema.columns")),
-                Named.of(
-                        "counts on many connections",
-                        new Load(300, 2, 80, index -> "SELECT count(*) FROM music.wide WHERE k = 0 AND c > " + -index)),
-                Named.of(
-                        "writes of many partitions",
-                        new Load(
-                                2,
-                                100,
-                                80,
-                                index -> "UPDATE music.small SET v = 1 WHERE k IN " + listKeys(index, 300))));
-    }
-
-    private static String listKeys(int firstKey, int count) {
-        return IntStream.range(firstKey, firstKey + count)
-                .mapToObj(Integer::toString)
-                .collect(Collectors.joining(",", "(", ")"));
+                new Load(1, 1_000, HeavyStatement.DESCRIBE),
+                new Load(300, 4, HeavyStatement.SCHEMA_REFRESH),
+                new Load(300, 2, HeavyStatement.COUNT),
+                new Load(2, 100, HeavyStatement.WIDE_WRITE));
     }
 
     @ParameterizedTest
@@ -70,21 +46,16 @@ class OverloadTest {
     void servesLightClientAndKeepsUsefulRate(Load load) {
         CqlClient lightClient = connect(1).getFirst();
         createTables(lightClient);
-        String columns = IntStream.range(0, 200)
-                .mapToObj(index -> ", column" + index + " int")
-                .collect(Collectors.joining());
-        scenario.executeStatement(lightClient, "CREATE TABLE music.many_columns (k int PRIMARY KEY" + columns + ")");
         List<CqlClient> heavyClients = connect(load.connectionCount());
         scenario.cluster
                 .getNodes()
-                .forEach(node -> node.getProcess().setWorkCosts(new WorkCosts(50_000, load.byteNanos())));
+                .forEach(node -> node.getProcess()
+                        .setWorkCosts(new WorkCosts(50_000, load.statement().getByteNanos())));
         StatementLoad light = StatementLoad.startOpenLoop(
                 scenario.simulation,
                 lightClient,
                 Duration.ofMillis(20),
-                () -> ++statementCount % 2 == 0
-                        ? "SELECT v FROM music.small WHERE k = -1"
-                        : "INSERT INTO music.small (k, v) VALUES (-1, 1)");
+                () -> HeavyStatement.createLightText(++statementCount));
         StatementLoad moderate = startLoad(load, heavyClients.subList(0, 1), 8);
         scenario.simulation.runFor(Duration.ofMillis(200));
         int capacity = moderate.countSuccessesDuring(Duration.ofSeconds(1));
@@ -107,21 +78,20 @@ class OverloadTest {
     }
 
     @Test
-    @ExpectedFailure("light client's")
     void servesLightClientAfterTwoExpensiveReads() {
         checkLightClientAfterCounts(2);
     }
 
     private void checkLightClientAfterCounts(int expensiveReadCount) {
-        String countText = "SELECT count(*) FROM music.wide WHERE k = 0 AND c > ";
         String readText = "SELECT v FROM music.small WHERE k = -1";
         CqlClient lightClient = connect(1).getFirst();
         createTables(lightClient);
         List<CqlClient> heavyClients = connect(600);
         IntStream.range(0, 50).forEach(_ -> scenario.executeStatement(lightClient, readText));
-        IntStream.range(0, expensiveReadCount).forEach(_ -> scenario.executeStatement(lightClient, countText + 0));
+        IntStream.range(0, expensiveReadCount)
+                .forEach(_ -> scenario.executeStatement(lightClient, HeavyStatement.COUNT.createText(1)));
         coordinator.getProcess().setWorkCosts(new WorkCosts(50_000, 80));
-        var _ = startLoad(new Load(600, 2, 80, index -> countText + -index), heavyClients, 2);
+        var _ = startLoad(new Load(600, 2, HeavyStatement.COUNT), heavyClients, 2);
         // By then the backlog is no burst.
         scenario.simulation.runFor(Duration.ofSeconds(6));
         StatementLoad light =
@@ -132,11 +102,7 @@ class OverloadTest {
     }
 
     private void createTables(CqlClient client) {
-        scenario.executeStatement(client, "CREATE TABLE music.small (k int PRIMARY KEY, v int)");
-        scenario.executeStatement(client, "CREATE TABLE music.wide (k int, c int, v text, PRIMARY KEY (k, c))");
-        scenario.executeStatement(
-                client,
-                "UPDATE music.wide SET v = '" + "x".repeat(100) + "' WHERE k = 0 AND c IN " + listKeys(1, ROW_COUNT));
+        HeavyStatement.listSetupStatements().forEach(text -> scenario.executeStatement(client, text));
     }
 
     private StatementLoad startLoad(Load load, List<CqlClient> clients, int inFlightCount) {
@@ -144,7 +110,7 @@ class OverloadTest {
                 scenario.simulation,
                 clients,
                 inFlightCount,
-                () -> load.statements().apply(++statementCount));
+                () -> load.statement().createText(++statementCount));
     }
 
     private List<CqlClient> connect(int count) {
