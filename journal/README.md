@@ -318,6 +318,7 @@
 - [A rebuild discarded the writes that a restored node had acknowledged](bugs/disk-proofs/rebuild-discards-restored-writes.md)
 - [Restarts beside another fault ended QUORUM](bugs/disk-proofs/restarts-beside-faults.md)
 - [The handover of a restored disk timed out beside a rebooted peer](bugs/disk-proofs/restored-handover-times-out.md)
+- [A restored node discarded the writes of ranges that had moved](bugs/disk-proofs/restored-node-discards-moved-ranges.md)
 - [A node that returned to its former machine served stale reads](bugs/disk-proofs/return-to-old-address-stale-reads.md)
 - [An old disk answered for a keyspace that was newer than its copy](bugs/disk-proofs/rollback-forgotten-for-later-keyspace.md)
 - [Swapped addresses made intact disks look rolled back](bugs/disk-proofs/swapped-address-false-rollback.md)
@@ -443,6 +444,8 @@
 - [A second cluster was served although the first could reach it](bugs/membership/second-cluster-before-probe.md)
 - [A second cluster was served for good after a start with other seeds](bugs/membership/second-cluster-survives-new-seeds.md)
 - [A node refused the rack that was set while it was down](bugs/membership/set-rack-of-down-node.md)
+- [A last replica withheld its old rows under a short grace period](bugs/membership/short-grace-withholds-handover.md)
+- [The slices of a handover showed parts of writes](bugs/membership/sliced-handover-shows-partial-write.md)
 - [`replace_address` in the file overrode `--replace`](bugs/membership/stale-replace-address.md)
 - [A node with damaged metadata took a stale seed's epoch, and deleted ranges](bugs/membership/stale-seed-discards-ranges.md)
 - [An entry that two full acceptors could not save kept only copies unavailable](bugs/membership/unsaved-vote-blocks-only-copies.md)

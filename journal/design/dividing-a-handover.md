@@ -37,7 +37,6 @@ then withholds those too, as e44a114f did. `dividesNoPartitionWhileCoordinatorsM
 - A node that was cut off for longer than the grace period withholds the atoms below the purge horizon. Take two histories in which it writes a cell, and in one of which the members later delete
   that cell and purge the tombstone. Afterwards all disks are equal, and the cell must appear in one history and not in the other. Only keeping every tombstone until the node returns would
   separate them. Most removed nodes never do, and a removal is how an operator lets purging resume. `handsOverWriteOfNodeThatWasCutOffForLongerThanTheGracePeriod` is expected to fail.
-- The slices of a large partition ignore the marks unless an atom and the watermark are half a grace period old. A batch can then appear in part until the next slice arrives.
-  Otherwise one such batch would keep back every partition with 32 MiB of older writes.
+- A write with mixed timestamps shares its slice with all older writes of its partition. If they exceed 32 MiB, they stay behind and are reported. Only staging the partition on each replica would end that.
 - Over 32 MiB of writes with one timestamp, or over 262,144 of them in such a partition, cannot be divided, and stay behind with all older ones.
 - The slices of a large partition of counters can show a part of a statement until the last has arrived, since a cell contains many writes.

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -91,6 +92,20 @@ final class HandoverClient {
      */
     CompletableFuture<List<UnrepairedPartition>> sendPartitions(
             List<UnrepairedRows> partitions, BiConsumer<PartitionKey, Outcome> listener) {
+        return sendPartitions(partitions, null, listener, _ -> {});
+    }
+
+    /**
+     * Like {@link #sendPartitions(List, BiConsumer)}, for one slice of a partition.
+     *
+     * @param recipientIds see {@link Request}
+     * @param responseListener gets each response before listener gets its outcomes
+     */
+    CompletableFuture<List<UnrepairedPartition>> sendPartitions(
+            List<UnrepairedRows> partitions,
+            @Nullable List<Integer> recipientIds,
+            BiConsumer<PartitionKey, Outcome> listener,
+            Consumer<Response> responseListener) {
         var pending = new ArrayList<PendingPartition>();
         partitions.forEach(partition -> pending.add(new PendingPartition(partition, 0)));
         var deferred = new ArrayList<UnrepairedPartition>();
@@ -99,13 +114,16 @@ final class HandoverClient {
                         loop,
                         () -> pending.isEmpty()
                                 ? CompletableFuture.completedFuture(false)
-                                : callMember(createRequest(pending))
-                                        .thenApply(response -> removeCompleted(pending, deferred, response, listener))
+                                : callMember(createRequest(pending, recipientIds))
+                                        .thenApply(response -> {
+                                            responseListener.accept(response);
+                                            return removeCompleted(pending, deferred, response, listener);
+                                        })
                                         .exceptionallyCompose(_ -> delayRetry(startNanos)))
                 .thenApply(_ -> deferred);
     }
 
-    private Request createRequest(List<PendingPartition> pending) {
+    private Request createRequest(List<PendingPartition> pending, @Nullable List<Integer> recipientIds) {
         var watermarks = new TreeMap<Integer, Long>();
         for (int index = 0; index < pending.size(); index++) {
             UnrepairedRows rows = pending.get(index).rows();
@@ -120,7 +138,8 @@ final class HandoverClient {
                         .map(partition -> partition.rows().createMutation())
                         .toList(),
                 diskId,
-                watermarks);
+                watermarks,
+                recipientIds);
     }
 
     /** Returns whether a partition remains pending. */

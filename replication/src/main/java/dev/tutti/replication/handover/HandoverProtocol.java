@@ -1,11 +1,13 @@
 package dev.tutti.replication.handover;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.runtime.RpcMethod;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** The messages from a former or rolled-back member to the control loop of any member. */
 final class HandoverProtocol {
@@ -27,8 +29,17 @@ final class HandoverProtocol {
      * @param epoch the sender's, so that a table which the receiver does not know is a dropped one
      * @param diskId the sender's, which selects its {@link dev.tutti.cluster.metadata.HandoverPeriod}; 0 if unknown
      * @param watermarks by the index of a partition to which all the sender's tombstones were applied, the range's watermark; may lack any
+     * @param recipientIds null unless the only partition is one of several slices. Then the nodes that have the earlier ones, or none for the first
      */
-    record Request(UUID clusterId, long epoch, List<Mutation> partitions, long diskId, Map<Integer, Long> watermarks) {
+    record Request(
+            UUID clusterId,
+            long epoch,
+            List<Mutation> partitions,
+            long diskId,
+            Map<Integer, Long> watermarks,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            List<Integer> recipientIds) {
         Request {
             watermarks = Objects.requireNonNullElse(watermarks, Map.of());
         }
@@ -37,8 +48,15 @@ final class HandoverProtocol {
     /**
      * @param failureMessage of one FAILED partition, or empty
      * @param refusedTimestamps by table id, the highest timestamp for which a partition was BACKDATED; may lack any table
+     * @param acknowledgedIds the nodes that have the slice; null unless the request has recipientIds
      */
-    record Response(List<Outcome> outcomes, String failureMessage, Map<Integer, Long> refusedTimestamps) {
+    record Response(
+            List<Outcome> outcomes,
+            String failureMessage,
+            Map<Integer, Long> refusedTimestamps,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            List<Integer> acknowledgedIds) {
         Response {
             refusedTimestamps = Objects.requireNonNullElse(refusedTimestamps, Map.of());
         }

@@ -5,6 +5,7 @@ import dev.tutti.cluster.metadata.CounterPolicy;
 import dev.tutti.cluster.metadata.HandoverPeriod;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.MemberHistory;
+import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.time.ClusterClock;
 import dev.tutti.core.data.Mutation;
@@ -20,6 +21,7 @@ import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.counter.CounterCells;
 import dev.tutti.replication.request.dispatch.ShardRouter;
 import dev.tutti.replication.request.write.BatchWriteMode;
+import dev.tutti.replication.request.write.DeliveryTracker;
 import dev.tutti.replication.snapshot.BulkWriter;
 import java.util.List;
 import java.util.Map;
@@ -58,9 +60,11 @@ public final class HandoverReceiver {
                     + metadata.getIdentity().id());
         }
         var refusedTimestamps = new TreeMap<Integer, Long>();
+        SliceTracker slice = request.recipientIds() == null ? null : new SliceTracker(request.recipientIds());
         List<CompletableFuture<Outcome>> writes = IntStream.range(
                         0, request.partitions().size())
-                .mapToObj(index -> writePartition(metadata, request, index, refusedTimestamps))
+                .mapToObj(index -> writePartition(
+                        metadata, request, index, refusedTimestamps, slice == null ? DeliveryTracker.NONE : slice))
                 .toList();
         return Futures.collect(writes)
                 .handle((_, failure) -> new Response(
@@ -70,12 +74,17 @@ public final class HandoverReceiver {
                         failure == null
                                 ? ""
                                 : String.valueOf(Futures.unwrap(failure).getMessage()),
-                        refusedTimestamps));
+                        refusedTimestamps,
+                        slice == null ? null : slice.listAcknowledgedIds()));
     }
 
     /** The coordinator and the replicas also enforce the first two checks, which here tell a final refusal from a transient one. */
     private CompletableFuture<Outcome> writePartition(
-            ClusterMetadata metadata, Request request, int index, Map<Integer, Long> refusedTimestamps) {
+            ClusterMetadata metadata,
+            Request request,
+            int index,
+            Map<Integer, Long> refusedTimestamps,
+            DeliveryTracker tracker) {
         Mutation partition = request.partitions().get(index);
         TableMetadata table = metadata.getTable(partition.key().tableId());
         if (table == null) {
@@ -89,28 +98,37 @@ public final class HandoverReceiver {
         CounterPolicy policy = CounterPolicy.of(metadata.getIdentity());
         HandoverPeriod period = findPeriod(metadata, request.diskId(), partition);
         Long watermark = request.watermarks().get(index);
-        // The watermark of a last replica advances even after its replacement. The window allows for the offset of
-        // clocks.
+        // The watermark of a last replica advances even after its replacement. Two clocks may be off in opposite
+        // directions.
+        long maxOffsetMicros = 2 * (getHlcTimeBound() - hlcTime);
         long completeHlcTime = period == null || watermark == null
                 ? BatchWriteMode.NO_HLC_TIME
-                : Math.min(watermark, period.startMicros() - policy.writeWindowMicros());
+                : Math.min(watermark, period.startMicros() - maxOffsetMicros);
         if (Math.max(minTimestamp, completeHlcTime) <= refusedTimestamp) {
             refusedTimestamps.put(table.id(), refusedTimestamp);
             return CompletableFuture.completedFuture(Outcome.BACKDATED);
         }
-        boolean isFromMember = metadata.getNodes().stream().anyMatch(node -> node.diskId() == request.diskId());
-        // A rolled-back member stops the range's watermark, and so every fold of the cells that it has opened since.
-        long maxHlcTime = !isFromMember && table.hasCounters()
+        NodeInfo member = metadata.getNodes().stream()
+                .filter(node -> node.diskId() == request.diskId())
+                .findFirst()
+                .orElse(null);
+        // A rolled-back replica stops the range's watermark, and so every fold of the cells that it has opened since.
+        boolean isFromReplica = member != null
+                && metadata.getReplicaSet(
+                                table.keyspaceId(),
+                                Tokens.getRange(partition.key().token(), metadata.getRangeCount()))
+                        .isMember(member.id());
+        long maxHlcTime = !isFromReplica && table.hasCounters()
                 ? findCounterDeadline(policy, period, partition, minTimestamp)
                 : Long.MAX_VALUE;
         if (getHlcTimeBound() > maxHlcTime || hasUnorderedCounterDelete(metadata, table, period, partition)) {
             return CompletableFuture.completedFuture(Outcome.BACKDATED);
         }
-        var mode = BatchWriteMode.createHandover(completeHlcTime);
+        var mode = BatchWriteMode.createHandover(completeHlcTime, tracker);
         // A member that rebuilds cannot acknowledge, and had promised only one copy of a write that no other replica
         // has.
         BulkWriter.Sender sender = (mutation, time, dependency, consistency, callback) -> router.writeForBatch(
-                mutation, time, dependency, isFromMember ? ConsistencyLevel.ONE : consistency, mode, callback);
+                mutation, time, dependency, member != null ? ConsistencyLevel.ONE : consistency, mode, callback);
         return writer.write(partition, sender)
                 .thenApply(_ -> getHlcTimeBound() > maxHlcTime ? Outcome.BACKDATED : Outcome.WRITTEN);
     }

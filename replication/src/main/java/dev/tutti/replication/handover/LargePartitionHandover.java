@@ -14,11 +14,12 @@ import dev.tutti.storage.StorageEngine;
 import dev.tutti.storage.StorageException;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Hands over a partition that exceeds one write, in slices of whole writes. The slices go in descending order of their
- * timestamps, so whatever supersedes an atom of a write arrives no later than that write. Each slice takes two scans of
+ * timestamps, so whatever supersedes an atom of a write arrives no later than that write, at every replica that gets it. Each slice takes two scans of
  * the partition. They apply all its tombstones, so a backdated partition of any size is read this way too. Confined to the control loop.
  */
 final class LargePartitionHandover {
@@ -41,8 +42,8 @@ final class LargePartitionHandover {
     private final UnrepairedPartition partition;
     private final ScanRequest request;
 
-    /** The members may refuse a timestamp up to this before the last slice is sent. It is half a grace period old. */
-    private final long riskTimestamp;
+    /** The nodes that have all slices so far; empty before the first. */
+    private List<Integer> recipientIds = List.of();
 
     /** The atoms above this have been handed over. */
     private long maxTimestamp = Long.MAX_VALUE;
@@ -67,10 +68,6 @@ final class LargePartitionHandover {
         PartitionKey afterKey =
                 key.bytes().length == 0 ? null : new PartitionKey(key.tableId(), key.token(), Bytes.EMPTY);
         request = new ScanRequest(List.of(key.tableId()), ranges, ScanRequest.ALL_HLC_TIMES, afterKey);
-        riskTimestamp = partition
-                .table()
-                .gracePolicy()
-                .getBatchHorizonMicros(controlLoop.getClock().getWallMicros());
     }
 
     /** Returns the outcome of the first slice that is not written, or WRITTEN. */
@@ -93,11 +90,8 @@ final class LargePartitionHandover {
                 }
             }
         }
-        // If a later slice were refused, the write with mixed timestamps would remain without what superseded a part of
-        // it.
-        boolean mayBeRefused = Math.max(intervals.getMinTimestamp(), partition.watermark()) <= riskTimestamp;
-        long minCut = mayBeRefused ? intervals.getMaxMixedTimestamp() : WriteIntervals.NO_CUT;
-        long cut = intervals.findCut(minCut, SLICE_BYTES);
+        // Any older write may have superseded a part of a write with mixed timestamps, so all those share its slice.
+        long cut = intervals.findCut(intervals.getMaxMixedTimestamp(), SLICE_BYTES);
         return cut == Long.MAX_VALUE ? WriteIntervals.NO_CUT : cut;
     }
 
@@ -117,7 +111,13 @@ final class LargePartitionHandover {
                     }
                     maxTimestamp = cut;
                     var slice = new UnrepairedRows(partition, rows, true);
-                    return client.sendPartitions(List.of(slice), (_, sliceOutcome) -> outcome = sliceOutcome)
+                    boolean isOnlySlice = recipientIds.isEmpty() && cut == WriteIntervals.NO_CUT;
+                    return client.sendPartitions(
+                                    List.of(slice),
+                                    isOnlySlice ? null : recipientIds,
+                                    (_, sliceOutcome) -> outcome = sliceOutcome,
+                                    response -> recipientIds =
+                                            Objects.requireNonNullElse(response.acknowledgedIds(), List.of()))
                             .thenApply(_ -> outcome == Outcome.WRITTEN && cut != WriteIntervals.NO_CUT);
                 });
     }

@@ -127,6 +127,9 @@ public final class PullResponder {
         Offer(Endpoint sender, PullRequest request, long enforcedEpoch) {
             this.request = request;
             links = findLinks(sender, request);
+            if (coversKeyspace(request.scope())) {
+                links.forEach(link -> link.replica.recordServedPull());
+            }
             sendsWholePartitions = requiresWholePartitions();
             letsPeerCatchUp = request.scope().purpose() == Purpose.REPAIR && recordServedPull();
             scope = request.scope()

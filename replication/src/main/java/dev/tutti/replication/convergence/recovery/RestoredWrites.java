@@ -64,6 +64,19 @@ public final class RestoredWrites {
         this.store = store;
         this.sender = sender;
         store.loadRecord(WATERMARKS).ifPresent(stored -> watermarksByKeyspaceId.putAll(stored.byKeyspaceId()));
+        table.setUnpulledRetirementListener(this::retainRetiredRanges);
+    }
+
+    /** A restored node can learn that its ranges have moved before any peer reveals the rollback, or instead of that. */
+    private void retainRetiredRanges(int keyspaceId, Map<Integer, Long> watermarksByRange) {
+        watermarksByRange.forEach((range, watermark) -> retainRange(keyspaceId, range, watermark));
+        saveWatermarks();
+    }
+
+    private void retainRange(int keyspaceId, int range, long watermark) {
+        long[] watermarks = watermarksByKeyspaceId.computeIfAbsent(
+                keyspaceId, _ -> createEmptyWatermarks(context.transfer().rangeCount()));
+        watermarks[range] = watermark;
     }
 
     /** Gives a new shard the watermarks of its ranges. */
@@ -90,12 +103,8 @@ public final class RestoredWrites {
 
     /** Logs the watermarks of whole replicas. Call it in the task that starts their rebuild, before that is logged. */
     void retainWrites(Collection<RangeReplica> replicas) {
-        for (RangeReplica replica : replicas) {
-            long[] watermarks = watermarksByKeyspaceId.computeIfAbsent(
-                    replica.keyspace.keyspaceId,
-                    _ -> createEmptyWatermarks(context.transfer().rangeCount()));
-            watermarks[replica.range] = replica.getDurableWatermark();
-        }
+        replicas.forEach(
+                replica -> retainRange(replica.keyspace.keyspaceId, replica.range, replica.getDurableWatermark()));
         if (!replicas.isEmpty()) {
             saveWatermarks();
         }

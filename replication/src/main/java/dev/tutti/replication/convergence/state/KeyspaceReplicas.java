@@ -23,6 +23,8 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -49,6 +51,9 @@ public final class KeyspaceReplicas {
 
     /** Ranges that have moved away and whose data has yet to be discarded. Persisted. */
     public final BitSet obsoleteRanges = new BitSet();
+
+    /** The watermarks of the whole replicas that were retired since the last save, although no move has pulled them. */
+    final Map<Integer, Long> unpulledWatermarksByRange = new TreeMap<>();
 
     /** The obsolete ranges whose data the running discard covers. */
     public final BitSet discardingRanges = new BitSet();
@@ -279,6 +284,9 @@ public final class KeyspaceReplicas {
                 replica.markCovered(coveredEpochs[row]);
             } else {
                 storedObsoleteRanges.set(range);
+                if (stored[ReplicaColumns.PHASE][row] == ReplicaState.Phase.WHOLE.code) {
+                    unpulledWatermarksByRange.put(range, stored[WATERMARK][row]);
+                }
             }
         }
         obsoleteRanges.or(storedObsoleteRanges);

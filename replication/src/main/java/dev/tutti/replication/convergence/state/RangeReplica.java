@@ -81,6 +81,9 @@ public final class RangeReplica {
     private boolean isBusy;
     private boolean isRetired;
 
+    /** Whether a peer has opened a pull at the present version of the replica set, in this start. */
+    private boolean wasPulledAtVersion;
+
     /** Whether {@link ReplicaQueue} contains it. */
     boolean isQueued;
 
@@ -407,8 +410,18 @@ public final class RangeReplica {
     }
 
     void setReplicaSet(ReplicaSet newReplicaSet) {
+        wasPulledAtVersion &= newReplicaSet.version() == replicaSet.version();
         replicaSet = newReplicaSet;
         invalidateSummary();
+    }
+
+    public void recordServedPull() {
+        wasPulledAtVersion = true;
+    }
+
+    /** A move ends only after a pull of each departing replica, so one that leaves without that has been rolled back. */
+    boolean wasPulledDuringMove() {
+        return wasPulledAtVersion && replicaSet.isMoving();
     }
 
     public long getAdmissionEpoch() {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -59,6 +60,7 @@ public final class ReplicaTable {
     private long incarnation;
     private boolean isEpochUnconfirmed;
     private Supplier<ReplicaState> founderStateSource = () -> ReplicaState.READY;
+    private BiConsumer<Integer, Map<Integer, Long>> unpulledRetirementListener = (_, _) -> {};
 
     /** @param shardCount that of the storage. A proposal of an earlier start can put another one in the metadata. */
     public ReplicaTable(ConvergenceContext context, int shardCount) {
@@ -117,6 +119,21 @@ public final class ReplicaTable {
 
     public void setEpochUnconfirmed(boolean isEpochUnconfirmed) {
         this.isEpochUnconfirmed = isEpochUnconfirmed;
+    }
+
+    /** listener gets a keyspace id, and by range the watermarks of its whole replicas that have left without a pull. */
+    public void setUnpulledRetirementListener(BiConsumer<Integer, Map<Integer, Long>> listener) {
+        unpulledRetirementListener = listener;
+    }
+
+    /** Call it before the replicas are logged, which forgets the retired ones. */
+    void reportUnpulledRetirements() {
+        for (KeyspaceReplicas keyspace : keyspaces) {
+            if (!keyspace.unpulledWatermarksByRange.isEmpty()) {
+                unpulledRetirementListener.accept(keyspace.keyspaceId, keyspace.unpulledWatermarksByRange);
+                keyspace.unpulledWatermarksByRange.clear();
+            }
+        }
     }
 
     /** source returns the best state in which a replica that has been a member since its keyspace's creation may begin. */
@@ -359,6 +376,9 @@ public final class ReplicaTable {
                 return;
             }
             if (replica != null) {
+                if (replica.getPhase() == Phase.WHOLE && !replica.wasPulledDuringMove()) {
+                    keyspace.unpulledWatermarksByRange.put(range, replica.getDurableWatermark());
+                }
                 replica.retire(context.getRandom());
                 keyspace.obsoleteRanges.set(range);
                 keyspace.discardingRanges.clear(range);

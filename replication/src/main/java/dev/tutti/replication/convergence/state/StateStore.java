@@ -92,6 +92,7 @@ public final class StateStore {
      * times are raised and the future completes.
      */
     public CompletableFuture<Void> saveReplicas(ReplicaTable table) {
+        table.reportUnpulledRetirements();
         var puts = new ArrayList<CompletableFuture<Void>>();
         for (String key : List.copyOf(lastValues.keySet())) {
             if (key.startsWith(KEYSPACE_PREFIX) && table.getKeyspace(parseKeyspaceId(key)) == null) {

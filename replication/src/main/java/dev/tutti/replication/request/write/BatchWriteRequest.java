@@ -5,6 +5,7 @@ import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadResult;
+import dev.tutti.replication.hints.HintCause;
 import dev.tutti.replication.replica.ReplicaServer;
 import dev.tutti.replication.replica.ReplicaStatus;
 import dev.tutti.replication.request.ClockDependency;
@@ -12,6 +13,7 @@ import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
 import dev.tutti.replication.request.WriteAcknowledgement;
+import dev.tutti.replication.request.routing.CoordinatorPeer;
 import dev.tutti.replication.request.routing.Route;
 import org.jspecify.annotations.Nullable;
 
@@ -91,7 +93,22 @@ final class BatchWriteRequest extends WriteRequest {
                 receive(slot, ReplicaStatus.BACKDATED, 0, ReadResult.EMPTY);
                 return true;
             }
-            return super.trySend(slot);
+            return !mode.tracker().isWithheldFrom(route.peers[slot].nodeId) && super.trySend(slot);
+        }
+
+        @Override
+        protected void handleResponse(int slot, ReplicaStatus status, long detail, ReadResult result) {
+            if (status == ReplicaStatus.OK) {
+                mode.tracker().recordAcknowledgement(route.peers[slot].nodeId);
+            }
+            super.handleResponse(slot, status, detail, result);
+        }
+
+        @Override
+        void addHint(CoordinatorPeer peer, HintCause cause) {
+            if (!mode.tracker().isWithheldFrom(peer.nodeId)) {
+                super.addHint(peer, cause);
+            }
         }
 
         @Override

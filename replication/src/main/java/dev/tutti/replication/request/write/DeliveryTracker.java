@@ -13,7 +13,7 @@ public interface DeliveryTracker {
         public void recordAcknowledgement(int nodeId) {}
     };
 
-    /** Returns whether the remote replica must get neither the write nor a hint of it. */
+    /** Returns whether the replica must get neither the write nor a hint of it. One that has admitted it first is not asked about. */
     boolean isWithheldFrom(int nodeId);
 
     /** Also called for the acknowledgements that arrive after the write's outcome. */

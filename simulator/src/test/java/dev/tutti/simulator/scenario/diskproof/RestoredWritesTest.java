@@ -21,6 +21,7 @@ import dev.tutti.testkit.simulation.SimulatedDisk;
 import dev.tutti.testkit.simulation.SimulatedMachine;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,6 +64,22 @@ class RestoredWritesTest {
 
         assertThat(scenario.cluster.findUnsettledState(0)).isEmpty();
         requireRebuildWith(1);
+    }
+
+    @Test
+    void keepsWritesOfRangeThatHasMovedSinceTheImage() {
+        formCluster(3, LONG_GRACE_SECONDS);
+        List<PartitionKey> keys =
+                IntStream.range(0, 20).mapToObj(scenario::createKey).toList();
+
+        restoreImageWithWrites(
+                keys,
+                () -> scenario.cluster.apply(new SchemaChange.AlterKeyspace(
+                        SimulatedCluster.KEYSPACE, SimulatedCluster.createReplication(2))));
+        scenario.simulation.runFor(LOST_PERIOD);
+
+        assertThat(keys)
+                .allSatisfy(written -> assertThat(scenario.readAtAll(written)).containsExactly(1));
     }
 
     @Test
@@ -162,20 +179,29 @@ class RestoredWritesTest {
     @Test
     void keepsWritesOfMachineThatRebootsBeforeTheRollbackIsDetected() {
         formCluster(3, LONG_GRACE_SECONDS);
-        SimulatedMachine machine = restored.getMachine();
-        SimulatedDisk.Image earlierImage = machine.getDisk().createImage();
+
+        restoreImageWithWrites(List.of(key), () -> {});
+
+        requireRebuildWith(1);
+    }
+
+    /** The peers know another history of the disk, which has lostStep, and in which their watermark passes the writes. */
+    private void restoreImageWithWrites(List<PartitionKey> keys, Runnable lostStep) {
+        SimulatedDisk disk = restored.getMachine().getDisk();
+        SimulatedDisk.Image earlierImage = disk.createImage();
         scenario.isolateNode(restored);
-        writeAlone(scenario.createValue(0, 1));
-        SimulatedDisk.Image image = machine.getDisk().createImage();
-        // The peers know another history of the disk, in which their watermark passes the write.
+        for (PartitionKey written : keys) {
+            assertThat(scenario.write(restored, ConsistencyLevel.ONE, written, scenario.createValue(0, 1)))
+                    .isEqualTo(Outcome.ACKNOWLEDGED);
+        }
+        SimulatedDisk.Image image = disk.createImage();
         restartFromImage(earlierImage);
         scenario.simulation.getNetwork().heal();
         scenario.converge();
+        lostStep.run();
+        scenario.converge();
         scenario.simulation.runFor(LOST_PERIOD);
-
         restartFromImage(image);
-
-        requireRebuildWith(1);
     }
 
     private void restartFromImage(SimulatedDisk.Image image) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.change.SchemaChange;
+import dev.tutti.cluster.metadata.MemberHistory;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.Shards;
@@ -26,6 +27,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -34,6 +36,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What becomes of the writes of a node that is removed or replaced while it is only cut off. */
 class HandoverTest extends HandoverScenario {
+    private static final int LARGE_ROW_COUNT = 34;
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void handsOverWritesAndDeletesFromBeforeAndAfterItsExclusion(boolean isReplaced) {
@@ -156,28 +160,90 @@ class HandoverTest extends HandoverScenario {
         assertThat(scenario.readAtAll(key)).containsExactly(5);
     }
 
+    /** The first slice has the atom that has superseded a part of the oldest write, and one replica misses it. */
     @Test
     void handsOverPartitionThatExceedsLargestWrite() {
-        formCluster(Layouts.createFixedLayout(3, 3, LONG_GRACE_SECONDS));
-        var frontEnds = new FrontEnds(scenario.cluster);
-        CqlClient client = frontEnds.connect(node, 0, FrontEnds.ADMINISTRATOR);
-        scenario.executeStatement(client, "CREATE TABLE music.large (k int, c int, v text, PRIMARY KEY (k, c))");
-        cutOffNode();
-        int rowCount = 34;
-        String value = "x".repeat(1 << 20);
-        for (int row = 0; row < rowCount; row++) {
-            String text = "INSERT INTO music.large (k, c, v) VALUES (1, %d, '%s')".formatted(7 * row % rowCount, value);
-            scenario.cluster.waitUntilNone(() -> Optional.of(scenario.simulation
-                            .await(client.execute(ConsistencyLevel.ONE, text, scenario.getTimestamp()))
-                            .message())
-                    .filter(message -> !message.isEmpty()));
-        }
+        FrontEnds frontEnds = cutOffNodeWithLargeTable();
+        executeThroughNode(frontEnds, "UPDATE music.large SET v = 'first' WHERE k = 1 AND c IN (100, 101)");
+        fillLargePartition(frontEnds);
+        executeThroughNode(frontEnds, "UPDATE music.large SET v = 'second' WHERE k = 1 AND c = 101");
         excludeNode(true);
+        SimulatedNode lagging = listReplicas().getFirst();
+        var missedWriteCount = new AtomicInteger();
+        scenario.simulation.getNetwork().setDropFilter(message -> {
+            boolean isForLagging = message.target().address().equals(lagging.getAddress());
+            return message.getRpcMethod().matches("(round|hints).*")
+                    || (isForLagging && message.getRpcMethod().equals("handover.write"))
+                    || (isForLagging
+                            && message.type() == MessageType.WRITE_REQUEST
+                            && missedWriteCount.getAndIncrement() == 0);
+        });
 
         assertThat(healAndAwaitExit().getResult()).isEqualTo(Result.COMPLETE);
-        CqlClient memberClient = frontEnds.connect(listReplicas().getFirst(), 0, FrontEnds.ADMINISTRATOR);
+
+        scenario.simulation.runFor(Duration.ofMillis(500));
+        CqlClient memberClient = frontEnds.connect(lagging, 0, FrontEnds.ADMINISTRATOR);
+        assertThat(missedWriteCount).hasPositiveValue();
+        assertThat(readLastRows(memberClient, ConsistencyLevel.ONE)).isIn(List.of(), List.of(100, 101));
+        scenario.simulation.getNetwork().setDropFilter(_ -> false);
         assertThat(scenario.executeStatement(memberClient, "SELECT c FROM music.large WHERE k = 1"))
-                .hasSize(rowCount);
+                .hasSize(LARGE_ROW_COUNT + 2);
+    }
+
+    @Test
+    void showsNoPartOfMixedBatchBetweenSlices() {
+        FrontEnds frontEnds = cutOffNodeWithLargeTable();
+        long oldTimestamp = scenario.getTimestamp();
+        executeThroughNode(frontEnds, "UPDATE music.large SET v = 'newer' WHERE k = 1 AND c = 101");
+        fillLargePartition(frontEnds);
+        executeThroughNode(
+                frontEnds,
+                "BEGIN UNLOGGED BATCH UPDATE music.large SET v = 'batch' WHERE k = 1 AND c = 100;"
+                        + " UPDATE music.large USING TIMESTAMP " + (oldTimestamp - 1)
+                        + " SET v = 'batch' WHERE k = 1 AND c = 101; APPLY BATCH");
+        excludeNode(true);
+        CqlClient memberClient = frontEnds.connect(listReplicas().getFirst(), 0, FrontEnds.ADMINISTRATOR);
+
+        scenario.simulation.getNetwork().heal();
+
+        while (exits.isEmpty()) {
+            assertThat(readLastRows(memberClient, ConsistencyLevel.QUORUM)).isNotEqualTo(List.of(100));
+        }
+        assertThat(awaitExit().getResult()).isEqualTo(Result.PARTIAL);
+    }
+
+    private FrontEnds cutOffNodeWithLargeTable() {
+        formCluster(Layouts.createFixedLayout(3, 3, LONG_GRACE_SECONDS));
+        var frontEnds = new FrontEnds(scenario.cluster);
+        scenario.executeStatement(
+                frontEnds.connect(node, 0, FrontEnds.ADMINISTRATOR),
+                "CREATE TABLE music.large (k int, c int, v text, PRIMARY KEY (k, c))");
+        cutOffNode();
+        return frontEnds;
+    }
+
+    private void fillLargePartition(FrontEnds frontEnds) {
+        String value = "x".repeat(1 << 20);
+        for (int row = 0; row < LARGE_ROW_COUNT; row++) {
+            executeThroughNode(
+                    frontEnds,
+                    "INSERT INTO music.large (k, c, v) VALUES (1, %d, '%s')"
+                            .formatted(7 * row % LARGE_ROW_COUNT, value));
+        }
+    }
+
+    private void executeThroughNode(FrontEnds frontEnds, String text) {
+        CqlClient client = frontEnds.connect(node, 0, FrontEnds.ADMINISTRATOR);
+        scenario.cluster.waitUntilNone(() -> Optional.of(scenario.simulation
+                        .await(client.execute(ConsistencyLevel.ONE, text, scenario.getTimestamp()))
+                        .message())
+                .filter(message -> !message.isEmpty()));
+    }
+
+    private List<Integer> readLastRows(CqlClient client, ConsistencyLevel consistency) {
+        return scenario.simulation
+                .await(client.execute(consistency, "SELECT c FROM music.large WHERE k = 1 AND c >= 100"))
+                .values();
     }
 
     @Test
@@ -341,6 +407,27 @@ class HandoverTest extends HandoverScenario {
         assertThat(healAndAwaitExit().getResult()).isEqualTo(Result.COMPLETE);
         scenario.converge();
         assertThat(scenario.readAtAll(key)).containsExactly(1);
+    }
+
+    /** Less of the grace period of 60 s is left than the write window of counters. */
+    @Test
+    void handsOverOldRowsOfOnlyReplicaUntilTheEndOfTheGracePeriod() {
+        replaceOnlyReplicaOfOldRow();
+        long startMicros = MemberHistory.of(scenario.cluster.getLatestMetadata())
+                .handoverPeriods()
+                .getLast()
+                .startMicros();
+        scenario.simulation
+                .getNetwork()
+                .setDropFilter(message -> message.getRpcMethod().equals("handover.write"));
+        scenario.simulation.getNetwork().heal();
+        scenario.simulation.runUntil(() -> scenario.getTimestamp() > startMicros + 57_000_000);
+
+        scenario.simulation.getNetwork().setDropFilter(_ -> false);
+        node.getMachine().killProcess();
+        node.start();
+
+        assertThat(awaitExit().getResult()).isEqualTo(Result.COMPLETE);
     }
 
     @Test
