@@ -170,7 +170,7 @@
 - [Operating a cluster from the manual alone](reviews/newcomer-test.md)
 - [Object mappers against Tutti and Cassandra](reviews/object-mappers.md)
 - [Testing the order of statements](reviews/ordering-test.md)
-- [Suspected outages around restarts](reviews/outage-leads.md)
+- [Five suspected outages of conditional statements and prepared statements](reviews/outage-leads.md)
 - [Test of the admission gate, lossy links and the TLS accept loop](reviews/overload-test.md)
 - [Testing confirmed reads](reviews/read-confirmation-test.md)
 - [Test of reads as plan, load and merge](reviews/read-plan-test.md)
