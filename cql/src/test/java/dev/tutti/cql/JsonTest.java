@@ -128,6 +128,6 @@ class JsonTest {
 
         assertThat(client.getError("SELECT JSON v FROM r"))
                 .startsWith("INVALID")
-                .contains("Size of the statement's values");
+                .contains("JSON text that the statement generates");
     }
 }

@@ -308,6 +308,63 @@ class StatementCostTest {
         assertThat(((Rows) reader.receiveFrame().message).getData()).hasSize(200);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(|column_name|) FROM system_schema.columns",
+                "SELECT key FROM system.local WHERE key = |'a'|",
+                "SELECT count(|v|) FROM t WHERE k = 1",
+                "UPDATE t SET v = textAsBlob(|'a'|) WHERE k = 1 AND c = 1",
+                "DELETE FROM t WHERE k = 1 AND c = 1 IF v = textAsBlob(|'a'|)"
+            })
+    void refusesJsonTextThatFarExceedsItsInput(String pattern) {
+        client.run("INSERT INTO t (k, c, v) VALUES (1, 1, 0x01)");
+        String[] parts = pattern.split("\\|", -1);
+        IntFunction<Query> nest = depth -> new Query(parts[0]
+                + "toJson(".repeat(depth)
+                + parts[1].replace("'a'", "(text) 'a'")
+                + ")".repeat(depth)
+                + parts[2]);
+
+        assertThat(client.call(nest.apply(3))).isNotInstanceOf(Error.class);
+        assertThat(TestClient.formatError(callWithin(32 * MEBIBYTE, nest.apply(22))))
+                .contains("JSON text that the statement generates");
+    }
+
+    @Test
+    void refusesRowWhoseWorkFarExceedsItsInput() {
+        client.run("INSERT INTO t (k, c, v) VALUES (1, 1, 0x" + "01".repeat(40_000) + ")");
+        IntFunction<String> repeat = count -> "SELECT " + join(count, ",", _ -> "count(v)") + " FROM t";
+
+        assertThat(client.select(repeat.apply(100))).hasSize(1);
+        assertThat(client.getError(repeat.apply(900))).contains("process for one row");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"(1, %d)", "(%d, 1)"})
+    void yieldsLoopBetweenExpensiveRowsAndPartitions(String keyPattern) {
+        for (int index = 0; index < 12; index++) {
+            client.run("INSERT INTO t (k, c) VALUES " + keyPattern.formatted(index));
+        }
+        var query = new Query("SELECT count(" + "toJson(".repeat(17) + "c" + ")".repeat(17) + ") FROM t");
+        client.call(query);
+        long startBytes = THREADS.getCurrentThreadAllocatedBytes();
+        assertThat(client.call(query)).isInstanceOf(Rows.class);
+        long statementBytes = THREADS.getCurrentThreadAllocatedBytes() - startBytes;
+        var taskBytes = new long[] {THREADS.getCurrentThreadAllocatedBytes(), 0};
+
+        client.send(client.encode(7, query));
+        node.simulation.runUntil(() -> {
+            long nowBytes = THREADS.getCurrentThreadAllocatedBytes();
+            taskBytes[1] = Math.max(taskBytes[1], nowBytes - taskBytes[0]);
+            taskBytes[0] = nowBytes;
+            return nowBytes - startBytes > 1.8 * statementBytes;
+        });
+
+        assertThat(taskBytes[1]).as("bytes allocated by one task").isLessThan(statementBytes / 3);
+        assertThat(client.receiveFrame().message).isInstanceOf(Rows.class);
+    }
+
     @Test
     void preparesBatchWhosePlanOutweighsTheCache() {
         var smallNode = new TestNode(TestNode.createSettings(16 << 20, 1 << 10, 100, 1 << 20, 8 << 20));

@@ -118,6 +118,7 @@ final class StatementHandler {
         }
         byte[] @Nullable [] values = statement.bind(options.values(), options.valueNames());
         preparedIds.checkFields(id, statement, values, false);
+        attempt.getContext().recordPreparedTextLength(statement.text().length());
         execute(attempt, statement.text(), statement.plan(), values);
     }
 
@@ -243,7 +244,7 @@ final class StatementHandler {
         long textLength = 0;
         for (int index = 0; index < bound.length; index++) {
             switch (entries.get(index)) {
-                case PreparedEntry entry -> bound[index] = bindPreparedEntry(entry);
+                case PreparedEntry entry -> bound[index] = bindPreparedEntry(attempt, entry);
                 case TextEntry entry -> textLength += entry.text().length();
             }
         }
@@ -288,9 +289,10 @@ final class StatementHandler {
         };
     }
 
-    private BoundStatement bindPreparedEntry(PreparedEntry entry) {
+    private BoundStatement bindPreparedEntry(StatementAttempt attempt, PreparedEntry entry) {
         CompiledStatement statement = preparedIds.requireStatement(entry.id(), false, true);
         preparedIds.checkFields(entry.id(), statement, statement.bind(entry.values(), List.of()), true);
+        attempt.getContext().recordPreparedTextLength(statement.text().length());
         return new BoundStatement(statement.plan(), entry.values());
     }
 

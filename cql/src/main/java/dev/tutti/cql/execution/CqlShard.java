@@ -47,6 +47,7 @@ public final class CqlShard {
     private final AdmissionGate admissionGate;
     private final RequestPacer pacer;
     private final BackgroundQueue backgroundQueue;
+    private final EvaluationQueue evaluationQueue;
     private final AtomicInteger inFlightCount = new AtomicInteger();
     private final Reusable<RowView> rowView = new Reusable<>(RowView::new);
     private final Reusable<RowListWriter> rowWriter = new Reusable<>(RowListWriter::new);
@@ -76,6 +77,7 @@ public final class CqlShard {
         this.observer = observer;
         pacer = dataService.getPacer();
         backgroundQueue = new BackgroundQueue(loop, pacer);
+        evaluationQueue = new EvaluationQueue(loop);
         admissionGate = new AdmissionGate(this, shardCount);
     }
 
@@ -85,6 +87,10 @@ public final class CqlShard {
 
     BackgroundQueue getBackgroundQueue() {
         return backgroundQueue;
+    }
+
+    public EvaluationQueue getEvaluationQueue() {
+        return evaluationQueue;
     }
 
     public EventLoop getLoop() {

@@ -399,6 +399,11 @@ public final class RowView {
         return (column.isStatic() ? staticBodyLength : isAtRegularRow ? row.bodyLength() : 0) / SKIPPED_BYTES_PER_COST;
     }
 
+    /** Returns the stored size of the current row, with its keys and the static columns. */
+    public int getRowBytes() {
+        return partitionKey.length + staticBodyLength + (isAtRegularRow ? row.keyLength() + row.bodyLength() : 0);
+    }
+
     /** Starts an iteration with {@link #nextCell} over a non-key column, and returns the cursor that it moves. */
     public AtomCursor openCells(Column column) {
         if (column.isStatic()) {

@@ -163,7 +163,7 @@ public final class StatementAttempt {
 
     public EvaluationBudget getBudget() {
         if (budget == null) {
-            budget = new EvaluationBudget(shard.getSettings().maxRequestBytes());
+            budget = new EvaluationBudget(shard.getSettings().maxRequestBytes(), context.getStatementBytes());
         }
         return budget;
     }

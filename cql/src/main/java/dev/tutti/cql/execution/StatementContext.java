@@ -49,6 +49,7 @@ public final class StatementContext extends SlotHolder {
     private long workNanos;
 
     private int textLength;
+    private int preparedTextLength;
 
     /** What the statement holds of the {@link BackgroundQueue}; zero for a live one. */
     private int backgroundWeight;
@@ -87,6 +88,15 @@ public final class StatementContext extends SlotHolder {
     /** Records the length of the CQL text that the statement has to parse. */
     public void setTextLength(long length) {
         textLength = (int) length;
+    }
+
+    /** Records the length of the text of a prepared statement that the request executes, or of a batch's longest. */
+    public void recordPreparedTextLength(int length) {
+        preparedTextLength = Math.max(preparedTextLength, length);
+    }
+
+    long getStatementBytes() {
+        return (long) memory.getBodyBytes() + preparedTextLength;
     }
 
     /** Counts requests to replicas, and bytes that the statement receives or evaluates, toward its cost. */

@@ -8,6 +8,7 @@ import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RangeScan;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
+import dev.tutti.cql.execution.EvaluationBudget;
 import dev.tutti.cql.execution.Failures;
 import dev.tutti.cql.execution.Session;
 import dev.tutti.cql.execution.StatementAttempt;
@@ -139,12 +140,17 @@ final class PageAssembler {
         }
         isAdvancing = true;
         try {
+            EvaluationBudget budget = attempt.getBudget();
+            budget.beginStep();
             for (int resultCount = 0; !attempt.isEnded() && !isYielding && startReads(); resultCount++) {
-                if (resultCount == MAX_RESULTS_PER_TASK) {
-                    yieldLoop();
-                    break;
+                if (budget.shouldEndStep()) {
+                    queueStep();
+                } else if (resultCount == MAX_RESULTS_PER_TASK) {
+                    isYielding = true;
+                    attempt.getShard().getLoop().execute(this::resume);
+                } else {
+                    consumeResult(requireNonNull(firstCursor));
                 }
-                consumeResult(requireNonNull(firstCursor));
             }
         } catch (RuntimeException exception) {
             attempt.fail(exception);
@@ -157,12 +163,15 @@ final class PageAssembler {
         }
     }
 
-    private void yieldLoop() {
+    private void queueStep() {
+        checkElapsedTime();
         isYielding = true;
-        attempt.getShard().getLoop().execute(() -> {
-            isYielding = false;
-            advance();
-        });
+        attempt.getShard().getEvaluationQueue().addStep(this::resume);
+    }
+
+    private void resume() {
+        isYielding = false;
+        advance();
     }
 
     /** Starts what the window allows, responds if nothing is left, and returns whether a result is ready. */
@@ -266,10 +275,7 @@ final class PageAssembler {
             lastRepetitionNanos = elapsedNanos;
         }
         switch (outcome) {
-            case INTERRUPTED -> {
-                checkElapsedTime();
-                yieldLoop();
-            }
+            case INTERRUPTED -> queueStep();
             case NEEDS_READ -> {
                 checkFilteringTime();
                 cursor.sendRead();

@@ -232,9 +232,10 @@ final class PartitionCursor implements RequestCallback<ReadResult> {
         ReadTemplate template = page.template;
         RowCollector collector = page.collector;
         EvaluationBudget budget = page.attempt.getBudget();
-        budget.beginStep();
+        budget.addResult(current.rows().length);
         RowView row = collector.row;
         row.open(template.table(), command, current.rows());
+        budget.beginRow(row.getRowBytes());
         RowFilter filter = template.filter();
         RowGrouper grouper = template.grouper();
         if (filter != null && !filter.matchesPartition()) {
@@ -255,6 +256,7 @@ final class PartitionCursor implements RequestCallback<ReadResult> {
                 examinedRowCount = collector.getCapacity() == 0 ? 0 : rowIndex;
                 return getBoundaryBefore(row.copyRowKey());
             }
+            budget.beginRow(row.getRowBytes());
             page.attempt.getContext().recordExaminedRow();
             if (filter != null && !filter.matchesRow()) {
                 continue;

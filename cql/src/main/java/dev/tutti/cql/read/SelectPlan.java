@@ -114,6 +114,7 @@ final class SelectPlan implements Plan {
 
     @Override
     public void execute(StatementAttempt attempt) {
+        attempt.getBudget().limitRowWork();
         if (systemStore == null) {
             if ((!isBackgroundScan(attempt) || attempt.tryBeginBackground(BackgroundQueue.SCAN_WEIGHT))
                     && attempt.tryBeginAccess(access)) {

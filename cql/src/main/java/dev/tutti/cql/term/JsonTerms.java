@@ -31,11 +31,16 @@ public final class JsonTerms {
         }
 
         JsonEncoder createEncoder() {
-            return new JsonEncoder(this::holdBytes, budget::addWork);
+            return new JsonEncoder(this::holdText, budget::addWork);
         }
 
         JsonDecoder createDecoder() {
             return new JsonDecoder(this::holdBytes, budget::addWork);
+        }
+
+        private void holdText(long byteCount) {
+            budget.addJsonText(byteCount);
+            holdBytes(byteCount);
         }
 
         private void holdBytes(long byteCount) {

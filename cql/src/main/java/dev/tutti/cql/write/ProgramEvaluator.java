@@ -51,7 +51,7 @@ public final class ProgramEvaluator implements ConditionEvaluator {
         try {
             Table table = getTable(metadata, command.key().tableId());
             ConditionalProgram program = ConditionalProgram.readFrom(new ByteReader(encodedProgram), table);
-            var budget = new EvaluationBudget(CqlSettings.DEFAULTS.maxRequestBytes());
+            var budget = new EvaluationBudget(CqlSettings.DEFAULTS.maxRequestBytes(), encodedProgram.length);
             RowView row = view.get();
             row.open(table, command, current.rows());
             if (!program.conditions().areSatisfied(row, writer.get().output(), budget)) {
