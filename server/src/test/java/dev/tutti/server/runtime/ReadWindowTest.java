@@ -2,8 +2,12 @@ package dev.tutti.server.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.IntSummaryStatistics;
+import java.util.SplittableRandom;
 import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReadWindowTest {
     private static final int MAX_SIZE = 32;
@@ -31,6 +35,23 @@ class ReadWindowTest {
         runBacklog(_ -> 10_000_000);
 
         assertThat(window.getSize()).isEqualTo(MAX_SIZE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 30, 50, 70, 90})
+    void growsOnAParallelDeviceWithACache(int hitPercent) {
+        var random = new SplittableRandom(hitPercent);
+        runFastReads();
+        IntToLongFunction latencyNanos = _ -> random.nextInt(100) < hitPercent ? 50_000 : 20_000_000;
+        runBacklog(latencyNanos);
+
+        var sizes = new IntSummaryStatistics();
+        runBacklog(size -> {
+            sizes.accept(size);
+            return latencyNanos.applyAsLong(size);
+        });
+
+        assertThat(sizes.getAverage()).isGreaterThan(MAX_SIZE * 0.75);
     }
 
     @Test
