@@ -16,6 +16,7 @@ import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.simulator.statement.CqlClient;
 import dev.tutti.simulator.statement.CqlResponse;
 import dev.tutti.simulator.statement.StatementSequences;
+import dev.tutti.testkit.junit.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -98,6 +99,20 @@ class SustainedFaultTest {
         requireAvailability(scenario.cluster.listNodes(node -> !node.equals(faulty) && !node.equals(departing)), false);
 
         requireRefusalAtFaultyNode();
+    }
+
+    @Test
+    @ExpectedFailure("statements that failed")
+    void servesCoordinatorWhoseDiskHangsAfterRingChange() {
+        createCluster(4, 2);
+        stallDisk();
+        var decommission = new RingChange.Decommission(scenario.getNode(0).getNodeId());
+        scenario.simulation.await(saver.call(node -> node.getCluster().propose(decommission)));
+        scenario.simulation.runFor(DETECTION_DELAY);
+
+        scenario.simulation.await(runStatements(faulty));
+
+        assertThat(statements.getFailures()).as("statements that failed").isEmpty();
     }
 
     /** Drivers send a statement to the next node after this error. */

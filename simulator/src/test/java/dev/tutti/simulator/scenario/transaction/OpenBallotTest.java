@@ -17,6 +17,7 @@ import dev.tutti.replication.replica.ReplicaServer;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.scenario.transaction.PaxosScenario.Kind;
 import dev.tutti.simulator.transaction.TransactionWorkload;
+import dev.tutti.testkit.junit.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -114,6 +115,23 @@ class OpenBallotTest {
         assertThat(paxos.read(paxos.third)).containsExactly(1);
         assertThat(paxos.isApplied(paxos.start(paxos.second, "UPDATE " + TABLE + " SET a = 2" + ROW + " IF a = 1")))
                 .isTrue();
+    }
+
+    @Test
+    @ExpectedFailure("error of the SERIAL read")
+    void servesPartitionWithBackdatedProposalAfterGracePeriodIsRaised() {
+        var paxos = new PaxosScenario(false, 5);
+        paxos.hold(isOfKind(Kind.COMMIT));
+        var _ = paxos.startClaim(paxos.first, "a", 1);
+        paxos.first.getMachine().killProcess();
+        paxos.holdNothing();
+        paxos.simulation.runFor(Duration.ofSeconds(6));
+        paxos.scenario.executeStatement(
+                paxos.connect(paxos.second), "ALTER TABLE " + TABLE + " WITH gc_grace_seconds = 3600");
+
+        assertThat(paxos.simulation.await(paxos.startRead(paxos.second)).error())
+                .as("error of the SERIAL read")
+                .isNull();
     }
 
     /** The absent replica may have a later delete, which it must not purge before it has pulled the commit. */
