@@ -464,9 +464,11 @@
 - [A logged batch at THREE could finish on a minority](bugs/replication/batch-finishes-on-minority.md)
 - [Replays of a large backlog of batches overload the replicas](bugs/replication/batch-replays-overload-replicas.md)
 - [A broken link between the two live replicas stopped increments and conditional statements](bugs/replication/broken-link-ends-quorum.md)
+- [Cancelled pulls repeated parts of a backlog](bugs/replication/cancelled-pulls-repeat-backlog.md)
 - [Damage after a cancelled move left half of a write](bugs/replication/cancelled-source-tears-write.md)
 - [A catch-up over many deleted rows never ended](bugs/replication/catch-up-over-deleted-rows.md)
 - [Deleted rows of a cached wide partition returned after a purge](bugs/replication/deleted-rows-return.md)
+- [Each damaged block repeated the pulls of a backlog](bugs/replication/each-damaged-block-repeats-backlog.md)
 - [An emptied cell read as a zero-length value after the clocks stepped back](bugs/replication/emptied-cell-revived.md)
 - [With a replica down, a compaction made reads behind expired rows take seconds](bugs/replication/expired-cells-differ.md)
 - [A failing source kept cancelling the pulls from a slow one](bugs/replication/failing-source-cancels-slow-pull.md)
@@ -480,6 +482,7 @@
 - [One large value made a scan of a small table take minutes](bugs/replication/large-value-slows-scan.md)
 - [After lowering the factor to one, a drop did not wait for the three current replicas](bugs/replication/lowered-factor-skips-adoption.md)
 - [Lowering a grace period left a backdated batch partial](bugs/replication/lowered-grace-leaves-batch-partial.md)
+- [One range without a quorum made a whole batch bypass the scheduler](bugs/replication/one-urgent-range-unpaces-batch.md)
 - [An outage left logged batches partial for good](bugs/replication/outage-leaves-batch-partial.md)
 - [Statements kept going to the one replica that reached no quorum](bugs/replication/proposer-without-quorum.md)
 - [The purge fence fell behind earlier writes after a stop of all nodes](bugs/replication/purge-fence-recedes-after-stop.md)

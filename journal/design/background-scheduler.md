@@ -73,6 +73,35 @@ and then waited for the pause that paid for that slice. On a survivor under inge
 | Two credits that divide the share 3 to 1 | Not built. Compaction would fall to 0.05 CPUs for the whole catch-up, and reads would merge ever more layers |
 | Two lanes, each with the whole share | Chosen. Both get 0.2 CPUs. While both are busy, background work can take twice as much as before |
 
-At 0.2 CPUs a node scanned about as many rows per second as [an ingest](catch-up-under-ingest.md) wrote, so that catch-up never ended. The lane's minimum now follows the time of the
-flushes. A higher fixed minimum would also apply to a cluster with few writes, which does not need it. The factor of 8 is an estimate: a row is scanned four to six times, each at about the cost of its flush.
-Compaction that runs unpaced counts as flushing too.
+At 0.2 CPUs a node scanned about as many rows per second as [an ingest](catch-up-under-ingest.md) wrote, so that catch-up never ended. The lane's minimum then followed the time of the
+flushes, which the next section undid. A higher fixed minimum would also apply to a cluster with few writes, which does not need it. The factor of 8 is an estimate: a row is scanned four to six times, each at about the cost of its flush.
+Compaction that runs unpaced counted as flushing too.
+
+## Yielding on a saturated node
+
+On 150 machines, [the return of a rack failed more requests than its outage](../measurements/where-the-time-goes.md). That run has no log of the shares, so these causes come from the code.
+Each is reproduced by a test. How much each contributed there is not known, and that run was not repeated.
+
+| What a return added to a survivor | Change | Test |
+|---|---|---|
+| Admission holds the latency of a saturated node constant, and refusals were no signal. The share rose to 2 CPUs per shard | For 5 s after a refusal, transfers get the minimum | `holdsTransfersAtTheMinimumSharesWhileAnotherShardRefusesRequests` |
+| The minimum that followed the flushes reached 1 CPU, and the baseline was learned under that load. It is younger than that run | Removed, since [a catch-up now skips the later writes](catch-up-under-ingest.md#skipping-the-times-at-which-the-totals-agreed) | `keepsAllJobsWithinTheMinimumSharesOfBothLanes` |
+| The baseline learned the queue that background work had just left. The share rose again, and so on without a bound | It learns only 250 ms after the last work above the minimum | `keepsQueueShortIfRequestsShareTheProcessor` |
+| An unused share rose to its maximum, and took 350 ms to fall when a catch-up began | Under traffic, work after a pause of 1 s starts at twice the minimum | The same |
+| One range without a quorum made its whole batch bypass the scheduler | [Such ranges get batches of their own](../bugs/replication/one-urgent-range-unpaces-batch.md) | `UrgentPullTest` |
+
+The third test models one processor, whose queue takes the time of the slices and of the requests. These are its longest queues, in the first 5 s; and in the next 30 s:
+
+| Load of the requests | Before | The delay alone, of 500 ms | Both, with 250 ms |
+|---|---|---|---|
+| 0.45 | 81; 6 ms | 81; 4 ms | 10; 4 ms |
+| 0.6 | 114; 7 ms | 114; 5 ms | 13; 5 ms |
+| 0.7 | 141; **6,885 ms** | 141; 13 ms | 17; 6 ms |
+| 0.78 | Not run | 177; 213 ms | 24; 12 ms |
+
+A delay of 500 ms failed `keepsMostOfItsShareWhileItMeasuresSlowRequestsAgain`, with 77% of the largest share. Compaction does not yield to refusals, because requests get more expensive while it lags.
+
+**Cost.** In that model a catch-up gets 0.22 to 0.24 CPUs, where it got 0.32 to 0.53. After a pause, the share needs 1.6 s to reach its maximum. A saturated node still gives 0.2 CPUs per shard to transfers, or its peers would never return.
+So a return still refuses requests if the survivors have less than that to spare, unless the kernel's priorities protect the loops.
+
+**The test of the minimum.** The lanes' test allowed each 25% above its minimum, and no test bounded their sum. Each lane is now within 5% of the mean that the controller gives, and so is the sum of all job kinds, beside flushes.

@@ -88,7 +88,7 @@ accesses of up to 20 ms. The times are virtual seconds of the step that failed.
 
 Seed 81602332 of that sweep had [another cause](../disk-faults/hidden-partition-rebuilds-again.md).
 
-**The repetition was [fixed later](import-repeats-backlog-scan.md), except after damage.** A write that one replica of a pair misses makes the link need a pull. If the source has imported any row from a
+**The repetition was [fixed later](import-repeats-backlog-scan.md), and so was [that after damage](each-damaged-block-repeats-backlog.md).** A write that one replica of a pair misses makes the link need a pull. If the source has imported any row from a
 third replica since the last pull, the scan starts at the complete HLC time again. In 81700045 such a pull compared 3,313 rows to find one.
 `BacklogProgressTest` showed it with a backlog of 200 rows and 30 later imports:
 

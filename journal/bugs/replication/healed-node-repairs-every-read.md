@@ -14,11 +14,24 @@ until the range's watermark has passed the write. A repair that is still needed 
 
 **Test.** `StaleReplicaTest`. Two of its scenarios fail without the fix; the others check that a stale replica still serves, that reads return, and when they hedge.
 
+## The latency after the heal
+
+Later model-run tests had no `Overloaded`, and 6 to 257 read repairs. But the worst p99 over 4 s was 300 to 1,182 ms, against a target of 100 ms.
+
+**Cause.** On one processor, the catch-up began at the largest share, and the scheduler then took the queue that it had caused for the normal latency.
+[The fix and its cost](../../design/background-scheduler.md#yielding-on-a-saturated-node) are in the scheduler. `PacedSchedulerTest.keepsQueueShortIfRequestsShareTheProcessor` allows a queue of 50 ms, and had 81 ms to 6.9 s.
+
+These are single runs on a busy host. Each p99 is the median of the four seconds in the worst window.
+
+| Build | Operations/s | p99 before the heal | Worst p99 after it | Caught up within |
+|---|---|---|---|---|
+| Before (7c6e4aea1) | 29,800 | 12 ms | 589 ms | 13 s |
+| After (525673d91) | 30,700 | 9 ms | 122 ms | 8 s |
+| After (58808bdb8) | 21,300 | 10 ms | 102 ms | 9 s |
+
 ## What remains
 
-**The latency target is still missed.** A later model-run test made three runs on shared processors. None had an `Overloaded`, and they had 6 to 257 read repairs.
-But the worst p99 over 4 s was 300 to 1,182 ms, against a target of 100 ms. Those runs do not separate the catch-up's share from that of the other work on the processors,
-and they precede the [fix of the hedges](reads-wait-until-overdue.md), whose effect on them was not measured.
+**The target of 100 ms is still just missed,** for about 4 s. Other programs shared the processors, and no run on a quiet host was made.
 
 In the runs that accompanied the fix, the refusals fell from 10 to 14% of the requests to between 0.1 and 6%, not to zero. Most of the rest came in the seconds after the last range has caught up, without any read repair.
 In a further run at 7,200 operations/s, which had no refusal, the C2 compiler took 24 to 44% of the healed node's only processor for 20 s. That is 12 s beyond the catch-up, and about as much as its shard.

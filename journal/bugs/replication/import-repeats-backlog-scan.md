@@ -35,4 +35,4 @@ So the receiver can lack only atoms above the pair watermark, and atoms imported
 **Tests.** Two tests of `BacklogProgressTest` were expected failures: with a backlog of 200 rows they compared 204 and 260 rows, against limits of 30 and 90.
 `scansBelowPairWatermarkAfterImportOfOlderRow` fails if the import is not recorded.
 
-**Still open.** A source that finds one damaged block after another starts a rebuild for each, and each ends the pulls from it.
+A source that finds one damaged block after another had [another cause](each-damaged-block-repeats-backlog.md).

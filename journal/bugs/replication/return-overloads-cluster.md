@@ -1,18 +1,20 @@
 # The return of a rack overloads the cluster
 
-**Open.** Model-run tests found two forms on real nodes.
+**Found by** model-run tests on real nodes, in two forms.
 
 ## A catch-up lags under ingest
 
-Under ingest at 55% of capacity, the survivors carry the outage. The return then caused over 200,000 refusals, and the copies still differed after 150 s.
-[Several causes are fixed](../../design/catch-up-under-ingest.md). In the last run 0.3% of the requests failed, all within 12 s, but 179 of 4,096 ranges still differed after 150 s.
+Under ingest at 55% of capacity, the survivors carried the outage. The return then caused over 200,000 refusals, and the copies still differed after 150 s.
 
-**Cause.** A pull has no upper bound, so it also compares every row that was written since the return. The design entry lists what would remove that, and the obstacles.
+**Cause.** A pull had no upper bound, so it also compared every row that was written since the return. The scheduler did not yield on a saturated node.
 
-**Test.** `CatchUpCostTest.comparesRowsInProportionToTheBacklogUnderIngest` is an expected failure. A node misses 1,000 rows, and its pulls start 10 s after its return while the writes continue.
-It compares 9,750 rows, and the test allows 3,000.
+**Fix.** [A pull skips the times at which both replicas admitted the same writes](../../design/catch-up-under-ingest.md#skipping-the-times-at-which-the-totals-agreed),
+and [transfers yield to refusals](../../design/background-scheduler.md#yielding-on-a-saturated-node). Those entries have the runs.
+
+**Cost.** Up to 16 intervals per range and per lagging link, one more request in a round of lagging links, and a slower catch-up on a node that refuses requests.
+
+**Tests.** `CatchUpCostTest.comparesRowsInProportionToTheBacklogUnderIngest` compared 9,750 rows for a backlog of 1,000, and allows 3,000. `SkippedTimesTest` checks what must not be skipped.
 
 ## Requests are slow after a partition heals
 
-The healed node was overloaded by the read repairs that it started itself. [That is fixed](healed-node-repairs-every-read.md), but the p99 latency still passes the target of 100 ms.
-[That entry](healed-node-repairs-every-read.md#what-remains) has the runs. No test shows it, since the cause is not established.
+The healed node was overloaded by [its own read repairs, and then by its catch-up](healed-node-repairs-every-read.md).

@@ -13,6 +13,10 @@ That run left no log of its pulls, so it is not known which of these acted. Each
 | A pull kept its ranges for as long as each page came within 5 s | After 4 s it is cancelled, if its mean response takes over 250 ms and a peer that is not slow can supply most of its ranges |
 | A returning replica waited for both peers to pull from it, for as long as the slower one made any progress | Once one peer has pulled a range, the other gets as long again |
 
+A later model-run test showed two forms of the symptom on three real nodes, whose background threads were starved. While both survivors pulled slowly from the returning node, it waited for them, and received a tenth of its backlog in 30 s.
+At the time of that run those pulls also [grew with the writes since the return](../../design/catch-up-under-ingest.md), so a slow node could be kept waiting for long. That is the likeliest cause, and no proof.
+The other form was [a series of cancelled pulls](cancelled-pulls-repeat-backlog.md), which that build did not have.
+
 **Safety.** Only the choice and the time of pulls change. A cancelled pull is a failed one, and advances no watermark.
 
 **Liveness.** A pull is cancelled only in favour of a peer whose last pull was not slow. That mark does not expire, so two slow sources cannot cancel each other in turn.
