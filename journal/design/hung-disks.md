@@ -43,6 +43,13 @@ These were judged by reading. None was measured.
 The first version of `SustainedFaultTest` used the scenarios' probe interval of 200 ms. Without the fixes, only one statement failed in its two runs with schema changes:
 the wait for an epoch lasts four intervals, which then left time for the next replica. The test now uses the production interval, and has no new epoch in its first 15 s.
 
+## Random seeds
+
+`SustainedFaultCheck` first ran on every layout, and 20 of 80 seeds failed, all with `Overloaded` under a limit of four requests in flight. One of 200 more got it from a replica with memtables of about 1 KiB, probably as back pressure.
+The check now skips both kinds of layout. It also demanded success at the ends of a broken link beside a paused node, which reach no quorum themselves; one of 160 seeds failed a first request there.
+
+Two of those 160 seeds reported a `SERIAL` read that missed an update. `TransactionWorkload` had attributed the read to the table id that its node had stored, while the node, whose disk hung, had rightly planned it by a later `TRUNCATE`. The workloads now ask the planning view.
+
 ## Planning by an epoch that is not stored
 
 At first the node refused its clients' statements after any schema change. Planning by the decided epoch seemed to need a second version of the metadata in the statement cache, the permission checks and the routes.

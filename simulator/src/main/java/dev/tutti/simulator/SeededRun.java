@@ -29,7 +29,6 @@ public final class SeededRun {
     private static final Duration INSPECTION_INTERVAL = Duration.ofMillis(500);
     private static final int RUNS_PER_LONG_STALL = 16;
     private static final int RUNS_PER_OUTAGE_CHECK = 3;
-    private static final int RUNS_PER_SUSTAINED_FAULT = 6;
     private static final int RUNS_PER_JOIN_CHECK = 4;
     private static final int RUNS_PER_LARGE_RESPONSE_WORKLOAD = 4;
 
@@ -186,8 +185,6 @@ public final class SeededRun {
         recovery.requireConvergence();
         recovery.readAllPartitions();
         history.check();
-        if (random.nextInt(RUNS_PER_SUSTAINED_FAULT) == 0) {
-            new SustainedFaultCheck(cluster).run();
-        }
+        new SustainedFaultCheck(cluster).run();
     }
 }

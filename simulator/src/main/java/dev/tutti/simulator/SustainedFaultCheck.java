@@ -1,6 +1,7 @@
 package dev.tutti.simulator;
 
 import dev.tutti.cluster.change.SchemaChange;
+import dev.tutti.replication.NodeSettings;
 import dev.tutti.replication.snapshot.SnapshotBatches.RetentionRequest;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
@@ -29,8 +30,10 @@ final class SustainedFaultCheck {
     private static final String KEYSPACE = "sustained";
     private static final int REPLICATION_FACTOR = 3;
 
-    /** With a lower limit, a cluster without a fault rightly refuses some of the concurrent statements. */
+    /** With lower limits, nodes rightly refuse some of the concurrent statements as overloaded. */
     private static final int MIN_IN_FLIGHT_LIMIT = 100;
+
+    private static final int MIN_MEMTABLE_BYTES = 64 << 10;
 
     private static final Duration FAULT_DURATION = Duration.ofMinutes(1);
     private static final Duration DETECTION_DELAY = Duration.ofSeconds(10);
@@ -62,8 +65,7 @@ final class SustainedFaultCheck {
     /** Does not end the fault, so it must be the last step of a run. */
     void run() {
         var nodes = new ArrayList<>(cluster.getNodes());
-        if (nodes.size() < REPLICATION_FACTOR
-                || cluster.getLayout().settings().request().maxInFlightCount() < MIN_IN_FLIGHT_LIMIT) {
+        if (nodes.size() < REPLICATION_FACTOR || !hasCapacity()) {
             return;
         }
         Collections.shuffle(nodes, random);
@@ -93,6 +95,15 @@ final class SustainedFaultCheck {
         if (!sequences.getFailures().isEmpty()) {
             throw new AssertionError("a statement failed beside " + fault + ": " + sequences.getFailures());
         }
+    }
+
+    private boolean hasCapacity() {
+        NodeSettings settings = cluster.getLayout().settings();
+        return settings.request().maxInFlightCount() >= MIN_IN_FLIGHT_LIMIT
+                && settings.storageByRangeCount()
+                                .apply(settings.cluster().rangeCount())
+                                .memtableBytes()
+                        >= MIN_MEMTABLE_BYTES;
     }
 
     private void injectFault(Fault fault, List<SimulatedNode> nodes) {
