@@ -104,12 +104,16 @@ final class LargePartitionHandover {
         return scanPartition(
                         scanner -> UnrepairedScan.readRows(scanner, atom -> atom.timestamp() > cut && isPending(atom)))
                 .thenCompose(rows -> {
-                    if (rows.length == 0 || rows.length > UnrepairedScan.MAX_PARTITION_BYTES) {
-                        // Without rows, tombstones that the members have cover all pending atoms.
-                        outcome = rows.length == 0 ? Outcome.WRITTEN : Outcome.TOO_LARGE;
+                    if (rows.length > UnrepairedScan.MAX_PARTITION_BYTES) {
+                        outcome = Outcome.TOO_LARGE;
                         return CompletableFuture.completedFuture(false);
                     }
                     maxTimestamp = cut;
+                    if (rows.length == 0) {
+                        // Tombstones that the members have cover its atoms, or a member's compaction has just removed
+                        // them.
+                        return CompletableFuture.completedFuture(cut != WriteIntervals.NO_CUT);
+                    }
                     var slice = new UnrepairedRows(partition, rows, true);
                     boolean isOnlySlice = recipientIds.isEmpty() && cut == WriteIntervals.NO_CUT;
                     return client.sendPartitions(
