@@ -1,6 +1,6 @@
 # An overloaded node collapsed while its collector waited for a processor
 
-**Found by** a model-run [test on 150 machines](../../measurements/where-the-time-goes.md#what-stands-in-the-way-1). Nodes with allocation stalls served 1,000 to 4,000 operations/s and refused up to 86,000,
+**Found by** a model-run [test on 150 machines](../../measurements/where-the-time-goes.md#the-failures-with-a-rack-down). Nodes with allocation stalls served 1,000 to 4,000 operations/s and refused up to 86,000,
 beside 1.6 idle cores. Their collector got half a core.
 
 **Reproduction.** One node with three shards, four processors and a heap of 700 MiB, and an open-loop client without a driver on 24 connections. After a phase at saturation, it offered 450,000 requests a second,

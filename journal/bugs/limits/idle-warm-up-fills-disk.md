@@ -9,3 +9,9 @@
 **Cost.** A node with less free space serves its first load with cold code.
 
 **Test.** `writesNoScratchFilesBehindAnOpenPortOnANearlyFullDisk`.
+
+## The warm-up before the port opens
+
+A later model-run test found the same with the other warm-up, during which the node already is a replica: 33 MiB above its reserve and beside a dead peer, it failed 1,189 of 6,031 QUORUM writes.
+Every warm-up now needs the 2 GiB, at the same cost. A start also deletes the scratch files of a killed warm-up, which only the next warm-up did.
+The tests are `runsNoWarmUpOnANearlyFullDisk` and `deletesScratchFilesOfAKilledWarmUp`.

@@ -171,6 +171,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, StartupLis
             Thread.ofPlatform().daemon().name("tutti-huge-pages").start(this::collapseHeapPagesUntilStopped);
         }
         try {
+            WarmUp.deleteScratchFiles(getScratchDirectory());
             usableDiskBytes = fileSystem.getUsableBytes(dataDirectory.getPath());
             new AdminServer(configuration.admin(), stack.getTls(), stack.getAuthenticator(), this)
                     .listen(stack.getControlLoop(), configuration.node().listenAddress());
@@ -376,7 +377,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, StartupLis
             }
         });
         CompletableFuture<?> readability = services.dataNode().waitUntilReadable();
-        boolean hasWarmedUp = WarmUp.isEnabled(configuration) && warmUp(monitor, cluster, readability);
+        boolean hasWarmedUp = WarmUp.isEnabled(configuration, usableDiskBytes) && warmUp(monitor, cluster, readability);
         var _ = stopSignal.awaitCompletion(readability);
         // A node with an unchecked clock refuses requests. If no peer is up to check it, clients get that refusal.
         var _ = stopSignal.waitUntil(
@@ -390,7 +391,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, StartupLis
             var _ = stopSignal.sleep(
                     CqlSettings.DEFAULTS.maxTimestampLead().minusNanos(System.nanoTime() - memberStartNanos));
         }
-        boolean defersWarmUp = WarmUp.isEnabled(configuration)
+        boolean defersWarmUp = WarmUp.isEnabled(configuration, usableDiskBytes)
                 && !hasWarmedUp
                 && stack.getAffinity().hasSpareProcessors();
         if (!defersWarmUp) {

@@ -353,6 +353,23 @@ class TuttiServerTest {
     }
 
     @Test
+    void runsNoWarmUpOnANearlyFullDisk() {
+        assertThat(WarmUp.isEnabled(configuration.withOverrides(Map.of("warm_up_timeout", "100s")), 300L << 20))
+                .isFalse();
+    }
+
+    @Test
+    void deletesScratchFilesOfAKilledWarmUp() throws IOException {
+        startServer().close();
+        Path scratchDirectory = configuration.node().dataDirectory().resolve("warm-up");
+        Files.createDirectories(scratchDirectory.resolve("127.255.255.1"));
+
+        startServer().close();
+
+        assertThat(scratchDirectory).doesNotExist();
+    }
+
+    @Test
     void takesWholeTimeoutUnderALightLoadOnlyBeforeAJoin() {
         Configuration longTimeout = configuration.withOverrides(Map.of("warm_up_timeout", "100s"));
 

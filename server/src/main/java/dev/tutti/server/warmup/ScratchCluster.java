@@ -92,7 +92,7 @@ final class ScratchCluster implements AutoCloseable {
         this.directory = directory;
         this.realConfiguration = realConfiguration;
         credentials = new ClusterCredentials(directory.resolve("credentials"));
-        deleteDirectory();
+        deleteDirectory(directory);
     }
 
     /**
@@ -234,10 +234,10 @@ final class ScratchCluster implements AutoCloseable {
         }
         nodes.forEach(Node::closeStorage);
         nodes.forEach(node -> node.stack().close());
-        deleteDirectory();
+        deleteDirectory(directory);
     }
 
-    private void deleteDirectory() throws IOException {
+    static void deleteDirectory(Path directory) throws IOException {
         if (Files.exists(directory)) {
             try (Stream<Path> paths = Files.walk(directory)) {
                 for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {

@@ -50,7 +50,7 @@ public final class WarmUp {
     private static final int MIN_FULL_PLAN_PROCESSOR_COUNT = 6;
 
     /** Storage reserves up to 1.25 GiB. With less than this, the scratch files could make it refuse the clients' writes. */
-    private static final long MIN_IDLE_USABLE_BYTES = 2L << 30;
+    private static final long MIN_USABLE_BYTES = 2L << 30;
 
     /** Long enough for the scratch nodes to take the missed writes for a backlog. */
     private static final long OUTAGE_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
@@ -82,10 +82,20 @@ public final class WarmUp {
 
     private WarmUp() {}
 
-    /** On one processor, the compiler and the real replica leave the scratch cluster too little time to start. */
-    public static boolean isEnabled(Configuration configuration) {
+    /**
+     * On one processor, the compiler and the real replica leave the scratch cluster too little time to start.
+     *
+     * @param usableBytes the free space of the disk that holds the scratch directory
+     */
+    public static boolean isEnabled(Configuration configuration, long usableBytes) {
         return configuration.node().warmUpTimeoutNanos() > 0
+                && usableBytes >= MIN_USABLE_BYTES
                 && Runtime.getRuntime().availableProcessors() > 1;
+    }
+
+    /** Deletes the files of a warm-up during which the node was killed. */
+    public static void deleteScratchFiles(Path scratchDirectory) throws IOException {
+        ScratchCluster.deleteDirectory(scratchDirectory);
     }
 
     /**
@@ -135,7 +145,7 @@ public final class WarmUp {
             BooleanSupplier isCancelled) {
         BooleanSupplier isUnneeded =
                 () -> isCancelled.getAsBoolean() || requestsPerSecond.getAsLong() > MAX_IDLE_REQUESTS_PER_SECOND;
-        if (usableBytes >= MIN_IDLE_USABLE_BYTES && !isUnneeded.getAsBoolean()) {
+        if (usableBytes >= MIN_USABLE_BYTES && !isUnneeded.getAsBoolean()) {
             LOGGER.info("Warming up on a scratch cluster until the clients' load arrives");
             long deadlineNanos = System.nanoTime() + configuration.node().warmUpTimeoutNanos();
             var _ = runScratchCluster(
