@@ -46,7 +46,7 @@ the wait for an epoch lasts four intervals, which then left time for the next re
 ## Random seeds
 
 `SustainedFaultCheck` first ran on every layout, and 20 of 80 seeds failed, all with `Overloaded` under a limit of four requests in flight. One of 200 more got it from a replica with memtables of about 1 KiB, probably as back pressure.
-The check now skips both kinds of layout. It also demanded success at the ends of a broken link beside a paused node, which reach no quorum themselves; one of 160 seeds failed a first request there.
+One of 120 more got it because the log's backlog of 4,691 bytes exceeded that layout's limit of 4 KiB. The check now skips these three kinds of layout. It also demanded success at the ends of a broken link beside a paused node, which reach no quorum themselves; one of 160 seeds failed a first request there.
 
 Two of those 160 seeds reported a `SERIAL` read that missed an update. `TransactionWorkload` had attributed the read to the table id that its node had stored, while the node, whose disk hung, had rightly planned it by a later `TRUNCATE`. The workloads now ask the planning view.
 

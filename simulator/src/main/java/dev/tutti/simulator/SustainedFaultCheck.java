@@ -33,7 +33,7 @@ final class SustainedFaultCheck {
     /** With lower limits, nodes rightly refuse some of the concurrent statements as overloaded. */
     private static final int MIN_IN_FLIGHT_LIMIT = 100;
 
-    private static final int MIN_MEMTABLE_BYTES = 64 << 10;
+    private static final int MIN_BUFFER_BYTES = 64 << 10;
 
     private static final Duration FAULT_DURATION = Duration.ofMinutes(1);
     private static final Duration DETECTION_DELAY = Duration.ofSeconds(10);
@@ -99,11 +99,9 @@ final class SustainedFaultCheck {
 
     private boolean hasCapacity() {
         NodeSettings settings = cluster.getLayout().settings();
+        var storage = settings.storageByRangeCount().apply(settings.cluster().rangeCount());
         return settings.request().maxInFlightCount() >= MIN_IN_FLIGHT_LIMIT
-                && settings.storageByRangeCount()
-                                .apply(settings.cluster().rangeCount())
-                                .memtableBytes()
-                        >= MIN_MEMTABLE_BYTES;
+                && Math.min(storage.memtableBytes(), storage.maxBacklogBytes()) >= MIN_BUFFER_BYTES;
     }
 
     private void injectFault(Fault fault, List<SimulatedNode> nodes) {
