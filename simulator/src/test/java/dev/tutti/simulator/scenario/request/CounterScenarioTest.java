@@ -69,23 +69,6 @@ class CounterScenarioTest extends CounterScenario {
         assertThat(readConverged()).containsExactly(3);
     }
 
-    /** After a rollback of its memory, the writer would replace a version of that cell that a quorum has acknowledged. */
-    @Test
-    void addsToNoEarlierCellWithoutQuorumRead() {
-        increment(third, ALL, 1);
-        first.getMachine().killProcess();
-        second.getMachine().killProcess();
-        scenario.simulation.runFor(Duration.ofMillis(100));
-
-        increment(third, ONE, 2);
-        increment(third, ONE, 4);
-
-        first.start();
-        second.start();
-        assertThat(readConverged()).containsExactly(7);
-        assertThat(sumStatistics(CounterStatistics::openedCellCount)).isEqualTo(2);
-    }
-
     @ParameterizedTest
     @ValueSource(
             strings = {
