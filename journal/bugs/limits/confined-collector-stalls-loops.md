@@ -22,10 +22,24 @@ The runs alternated, on a busy machine. The rate at saturation was measured befo
 | Before | 124,000; 32,000 | 26% | 96 s | 40 |
 | After | 130,000; 48,000 | 37% | 0.2 s | 0 |
 
-The stalls are gone, but **two of the three runs still missed 90% by far**.
+The stalls nearly vanished, but **two of the three runs still missed 90% by far**. Further runs offered twice the saturation rate, and gave the node and the client priority over other programs:
+
+| Busy processes | Share before | Share after | Stalls before; after, s | Light client's refusals before; after |
+|---|---|---|---|---|
+| Six | 64%; 98%; 51% | 55%; 67%; 60% | 30 to 146; 0.2 to 1.2 | 7 to 51; under 1 |
+| None, one run each | 73% | 96% | 65; 2.0 | 31; 0 |
+
+So beside the busy processes **no gain in the useful rate is established**. They take a quarter of the processors, which the saturation rate had.
 
 The same runs showed a second bug: up to half of a light client's requests were refused on arrival. What busy connections had read before they could pause filled the gate's queues to the bound
 that was meant for connections below an equal share. That bound is now a quarter higher than theirs. The two changes were measured only together.
+
+## What remains
+
+Reading and refusing requests has no time budget, and starting them has one. In the bad runs the node answered 400,000 refusals a second without a stall, so the loops probably spent their time on those; no profile confirms it.
+One attempt kept a refused connection unread until as many requests had started as were refused, while the loop was the limit. It gave 67% in one run, and was not kept. It also moves the queue into the sockets, where nothing sees a request's age.
+
+## Notes
 
 **Wrong guesses.** The first was that refused requests retain much. In an allocation profile at 2.5 times the capacity, the queued frames were under a tenth of the bytes, and the gate's queues hold 2% of the heap.
 With one loop thread on two processors, three reproductions kept 133 to 157% of the closed-loop rate, although the collector had as little as a fifteenth of a core.
