@@ -133,6 +133,7 @@
 - [What the fixes since b18cc03 cost](measurements/cost-of-fixes.md)
 - [What the fixes of protocol version 6 cost](measurements/cost-of-version-6.md)
 - [CPU per operation after the robustness work](measurements/cpu-per-operation.md)
+- [The failed seeds of the last sweep, run to their final checks](measurements/failed-seeds-to-their-end.md)
 - [Figures of earlier builds](measurements/figures-of-earlier-builds.md)
 - [Final measurements](measurements/final-measurements.md)
 - [A sweep of 50,595 seeds](measurements/final-sweep.md)

@@ -20,7 +20,7 @@ Up to 28 seeds were running at each change of the commit. They are not counted, 
 | 81602332 | [A read of hidden blocks started a second rebuild](../bugs/disk-faults/hidden-partition-rebuilds-again.md) | Fixed |
 | Nine before 7a215d0a | [Slow pulls](../bugs/replication/backlog-pulls-exceed-deadline.md), for which the limit allowed only one pass | They passed all checks under the new limit, two of them under its draft |
 | Six on 7a215d0a | [Slow or repeated pulls, and three faults of the new limit](../bugs/replication/backlog-pulls-exceed-deadline.md#seeds-that-exceed-the-new-limit) | Open. They pass all checks without the limit |
-| 81101885, and the seven on a23202a1 | Probably slow pulls: each trace has a long pull that ends in its last 16 s | Not run further, so their final checks never ran |
+| 81101885, and the seven on a23202a1 | Probably slow pulls: each trace has a long pull that ends in its last 16 s | They [pass their final checks](failed-seeds-to-their-end.md) without the limit |
 
 The new limit [is weaker against slow and repeated pulls](../reviews/late-fixes-test.md#test-edits) than both earlier ones.
 

@@ -7,6 +7,9 @@ Each statement compared all of its properties with all records. The loop then mi
 
 **Fix.** `StatementQueue` runs 16 statements of each role at once on a node. A check of an owner schedules only its own next check, and a statement finds the related records by their paths.
 
+The first version held a statement's slot while it waited for the other members. Another tester found that it then ran 16 statements a second beside a paused node, and refused a third of 200 `CREATE TABLE`.
+The slot is now free once the change is decided.
+
 **Cost.** Concurrent statements of one role share an epoch in groups of 16, so a large burst takes longer. A statement that has waited for 10 s is refused.
 
-**Test.** `RoleIsolationTest.runsBurstOfTruncationsInSmallGroupsAndOtherRolesFirst`.
+**Tests.** `RoleIsolationTest.runsBurstOfTruncationsInSmallGroupsAndOtherRolesFirst` and `createsBurstOfTablesBesideUnresponsiveMember`.

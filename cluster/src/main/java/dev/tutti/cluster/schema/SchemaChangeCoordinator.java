@@ -96,7 +96,8 @@ public final class SchemaChangeCoordinator implements SchemaChangeService {
     public CompletableFuture<SchemaChangeOutcome> execute(SchemaStatement statement) {
         return Futures.callOn(context.loop(), () -> {
             var execution = new Execution(statement, true);
-            return queue.submitStatement(statement.roleName(), execution::start, execution::refuseQueuedChange);
+            return queue.submitStatement(
+                    statement.roleName(), execution::start, execution.decision, execution::refuseQueuedChange);
         });
     }
 
@@ -150,6 +151,7 @@ public final class SchemaChangeCoordinator implements SchemaChangeService {
 
         private final StatementOrder order;
         private final boolean wasDelayedAtStart;
+        private final CompletableFuture<Boolean> decision = new CompletableFuture<>();
 
         private final boolean mayDelegate;
         private final long earliestArrivalNanos;
@@ -238,6 +240,7 @@ public final class SchemaChangeCoordinator implements SchemaChangeService {
 
         private CompletableFuture<SchemaChangeOutcome> decideChange() {
             return intents.proposeChange(change, order, this::checkPrecondition, this::checkIntent)
+                    .whenComplete((_, failure) -> decision.complete(failure == null))
                     .thenCompose(decided -> broadcaster
                             .waitForMembers(decided.getEpoch())
                             .thenCompose(_ -> waitUntilInForce(decided, true, Applied::new)))

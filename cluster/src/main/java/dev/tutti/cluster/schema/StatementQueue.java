@@ -29,18 +29,27 @@ final class StatementQueue {
         this.context = context;
     }
 
-    /** Returns the result of statement, or that of refusal if the statement has waited for MAX_WAIT_INTERVALS. */
+    /**
+     * Returns the result of statement, or that of refusal if the statement has waited for MAX_WAIT_INTERVALS.
+     *
+     * @param decision completes once the statement only waits for other members, which frees its slot
+     */
     <T> CompletableFuture<T> submitStatement(
             @Nullable String roleName,
             Supplier<CompletableFuture<T>> statement,
+            CompletableFuture<?> decision,
             Supplier<CompletableFuture<T>> refusal) {
         Optional<String> role = Optional.ofNullable(roleName);
-        return acquireSlot(role)
-                .thenCompose(isAcquired -> isAcquired
-                        ? CompletableFuture.completedFuture(null)
-                                .thenCompose(_ -> statement.get())
-                                .whenComplete((_, _) -> context.loop().execute(() -> releaseSlot(role)))
-                        : refusal.get());
+        return acquireSlot(role).thenCompose(isAcquired -> {
+            if (!isAcquired) {
+                return refusal.get();
+            }
+            CompletableFuture<T> result =
+                    CompletableFuture.completedFuture(null).thenCompose(_ -> statement.get());
+            var _ = CompletableFuture.anyOf(decision, result)
+                    .whenComplete((_, _) -> context.loop().execute(() -> releaseSlot(role)));
+            return result;
+        });
     }
 
     private CompletableFuture<Boolean> acquireSlot(Optional<String> role) {

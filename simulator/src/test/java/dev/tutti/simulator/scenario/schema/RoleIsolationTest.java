@@ -111,6 +111,24 @@ class RoleIsolationTest {
         assertThat(intentCounts).isNotEmpty().allMatch(count -> count <= MAX_INTENT_COUNT);
     }
 
+    @Test
+    void createsBurstOfTablesBesideUnresponsiveMember() {
+        assertThat(execute(tenant, "SELECT value FROM scratch.pairs", 0)).isEmpty();
+        scenario.isolateNode(scenario.getNode(2));
+        long startNanos = scenario.simulation.getNowNanos();
+
+        List<CompletableFuture<CqlResponse>> burst = IntStream.range(0, BURST_SIZE)
+                .mapToObj(index -> tenant.execute(
+                        ConsistencyLevel.QUORUM, "CREATE TABLE scratch.table" + index + " (key int PRIMARY KEY)"))
+                .toList();
+
+        assertThat(burst)
+                .allMatch(response ->
+                        scenario.simulation.await(response).message().isEmpty());
+        assertThat(Duration.ofNanos(scenario.simulation.getNowNanos() - startNanos))
+                .isLessThan(Duration.ofSeconds(1));
+    }
+
     private void overflowRecords() {
         for (int round = 0; round < 6; round++) {
             String prefix = "column" + round + "_";
