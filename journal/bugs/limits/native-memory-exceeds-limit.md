@@ -36,10 +36,12 @@ Each row is one node of one of two runs. All but the first have the changes to t
 | 2; 128 KiB | Yes | 443 |
 | 2; 64 KiB | No | 419 |
 
+In a third run, two nodes with the final code reached 492 and 480 MiB, and an unchanged one 530, in samples a second apart. So the gain is 40 to 100 MiB, and no run was long enough to show a plateau.
+
 **The trim is gone.** It saved 20 MiB, which is within the noise, cannot lower a peak between two trims, and would now lock an arena that the loops share.
 A threshold of 64 KiB would map the bitmap of each page of the heap separately, which on a large heap nears the kernel's limit on mappings.
 
-**Fix.** The changes above. `NativeMemory` adds up the [allowances](../../../docs/internals/memory.md#outside-the-heap), 691 MiB for those nodes, and a node warns at its start if they do not fit.
+**Fix.** The changes above. `NativeMemory` adds up the [allowances](../../../docs/internals/memory.md#outside-the-heap), 692 MiB for those nodes, and a node warns at its start if they do not fit.
 It does not refuse, because such a node runs until it is overloaded, and an upgrade must not stop it. `bin/tutti` refuses a fixed heap that leaves under 128 MiB: the kernel would kill that JVM before the node's code runs.
 
 **Cost.** A read of 1 MiB on a thread takes eight system calls instead of one. Loops share their `malloc` arena with the collector and the compilers; the effect on latency was not measured.
