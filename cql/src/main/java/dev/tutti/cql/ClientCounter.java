@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 /** The reads and writes of one connection since the last {@link #takeUsage}. Confined to the connection's loop. */
 public final class ClientCounter {
     /**
-     * @param role null without a login, and for the administrator
+     * @param role null without a login
      * @param byteCount the uncompressed size of the requests and their responses
      */
     public record Usage(String address, @Nullable String role, long requestCount, long byteCount) {}

@@ -7,7 +7,7 @@ import java.util.List;
  * writtenBytes; read amplification is readBlockCount / readCount.
  *
  * @param layerCount the most files that may hold one partition
- * @param fileBytes the size of the sorted files
+ * @param fileBytes the size of the sorted files, or the engine's share of those that other engines link too
  * @param indexBytes the heap held by indexes and filters
  * @param compactionDebtBytes the size of the files that are being merged or are due to be
  * @param tombstoneCount rows in files that hold a tombstone or, by estimate, an expired cell

@@ -74,6 +74,23 @@ class ReshardingTest {
     }
 
     @Test
+    void countsLinkedFileOnceInTheStatistics() {
+        node = new NodeFixture(1, 1, EngineFixture.createManualFlushSettings());
+        node.open();
+        writeRows(new SplittableRandom(1), 100);
+        node.simulation.await(node.engines.getFirst().flush());
+        long expectedBytes = node.engines.getFirst().getStatistics().fileBytes();
+        node.shardCount = 4;
+
+        node.restartAfterPowerLoss();
+
+        assertThat(node.engines.stream()
+                        .mapToLong(engine -> engine.getStatistics().fileBytes())
+                        .sum())
+                .isBetween(expectedBytes - node.shardCount, expectedBytes + node.shardCount);
+    }
+
+    @Test
     void keepsDamageReport() {
         node = new NodeFixture(1, 2, EngineFixture.createManualFlushSettings());
         node.open();

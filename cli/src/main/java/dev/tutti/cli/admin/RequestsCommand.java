@@ -9,10 +9,10 @@ import dev.tutti.server.api.ClusterStatus;
 import dev.tutti.server.api.MemberStatus;
 import dev.tutti.server.api.RequestReport;
 import dev.tutti.server.api.RequestReport.SlowRequest;
+import dev.tutti.server.api.SlowRequests;
 import dev.tutti.server.api.TopUsage;
 import java.io.PrintWriter;
 import java.time.Instant;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -51,10 +51,10 @@ public final class RequestsCommand extends AdminCommand {
         var requestsByNode = new TreeMap<>(requestsByOtherNode);
         requestsByNode.put(status.reportingAddress(), report.slowRequests());
         var slowRequests = new TextTable("slow request", "token", "coordinator", "time", "latency", "outcome", "cause");
-        requestsByNode.entrySet().stream()
+        List<Map.Entry<String, SlowRequest>> entries = requestsByNode.entrySet().stream()
                 .flatMap(node -> node.getValue().stream().map(request -> Map.entry(node.getKey(), request)))
-                .sorted(Comparator.comparingLong(entry -> -entry.getValue().timeMillis()))
-                .limit(MAX_LISTED_COUNT)
+                .toList();
+        SlowRequests.select(entries, Map.Entry::getValue, MAX_LISTED_COUNT)
                 .forEach(entry -> addRow(slowRequests, entry.getKey(), entry.getValue()));
         slowRequests.print(output);
         output.println();

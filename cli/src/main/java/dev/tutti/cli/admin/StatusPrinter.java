@@ -61,7 +61,7 @@ final class StatusPrinter {
                         .toList();
         if (!nodes.isEmpty()) {
             output.println();
-            printNodes(nodes, output);
+            printNodes(nodes, status.catchUps(), output);
         }
         if (nodes.size() < status.nodes().size()) {
             output.println("(" + formatCount(status.nodes().size() - nodes.size(), "more node") + " with --nodes)");
@@ -131,10 +131,13 @@ final class StatusPrinter {
         table.print(output);
     }
 
-    private static void printNodes(List<MemberStatus> nodes, PrintWriter output) {
+    private static void printNodes(List<MemberStatus> nodes, List<Transfer> catchUps, PrintWriter output) {
         var table = new TextTable(concatenate(List.of("node", "rack", "state", "owns"), MEASUREMENT_HEADERS));
         for (MemberStatus node : nodes.stream().sorted(NODE_ORDER).toList()) {
-            var identity = List.of(node.address(), node.rack(), describeState(node), formatPercent(node.ownership()));
+            boolean isCatchingUp =
+                    catchUps.stream().anyMatch(catchUp -> node.address().equals(catchUp.address()));
+            var identity = List.of(
+                    node.address(), node.rack(), describeState(node, isCatchingUp), formatPercent(node.ownership()));
             table.addRow(concatenate(identity, formatMeasurements(node)).toArray());
         }
         table.print(output);
@@ -174,12 +177,11 @@ final class StatusPrinter {
         return p99Micros == 0 ? "-" : formatMicros(p99Micros);
     }
 
-    private static String describeState(MemberStatus node) {
+    private static String describeState(MemberStatus node, boolean isCatchingUp) {
         NodeReport report = node.report();
         String state;
         if (report != null) {
-            state = report.state()
-                    + (report.unreadyRangeCount() > 0 || !report.catchUps().isEmpty() ? ", catching up" : "");
+            state = report.state() + (report.unreadyRangeCount() > 0 || isCatchingUp ? ", catching up" : "");
         } else {
             state = node.isUp() ? "no answer" : "down";
         }

@@ -6,6 +6,7 @@ import dev.tutti.cluster.metadata.Role;
 import dev.tutti.cluster.metadata.Role.Permission;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.memory.MemoryPool;
+import dev.tutti.cql.Authenticator;
 import dev.tutti.cql.ClientCounter;
 import dev.tutti.cql.RequestObserver.RequestKind;
 import dev.tutti.cql.protocol.CqlException;
@@ -236,6 +237,7 @@ public final class Session {
     /** Ends the administrator's login once isPasswordChanged returns true. */
     public void setAdministratorCheck(BooleanSupplier isPasswordChanged) {
         administratorCheck = isPasswordChanged;
+        counter.setRole(Authenticator.ADMINISTRATOR_NAME);
     }
 
     /** Keeps the login valid if the role's password is changed to that of newHash, which this client has chosen. */

@@ -14,6 +14,7 @@ import dev.tutti.replication.convergence.state.ReplicaTable;
 /** Tells each {@link TransferProgress} of a shard how many ranges remain. Confined to the shard's event loop. */
 record TransferProgressUpdater(ConvergenceContext context, ReplicaTable table, PullScheduler pulls) {
     void updateBootstraps() {
+        pulls.reportRunningPulls();
         pulls.getBootstrapProgress()
                 .updateProgress(table, this::countMissingSnapshots, this::isMoving, context.getNowNanos());
     }

@@ -27,6 +27,7 @@ final class FileFetcher {
     private CompletableFuture<?> runningWrite = CompletableFuture.completedFuture(null);
     private @Nullable Integer corruptFileIndex;
     private long receivedBytes;
+    private long stepCount;
 
     FileFetcher(
             TransferContext context,
@@ -56,6 +57,11 @@ final class FileFetcher {
         return receivedBytes;
     }
 
+    /** Returns how many writes and checks of parts have started. */
+    long getStepCount() {
+        return stepCount;
+    }
+
     @Nullable
     Integer getCorruptFileIndex() {
         return corruptFileIndex;
@@ -69,6 +75,7 @@ final class FileFetcher {
                         () -> fetchParts(description.sizeBytes())
                                 .thenCompose(parts -> runningWrite.thenApply(_ -> {
                                     importer.checkFileImport(parts.getLast().sourcePosition());
+                                    stepCount++;
                                     runningWrite = context.runBlocking(purpose, () -> appendParts(file, parts));
                                     return offset < description.sizeBytes();
                                 })))
@@ -94,6 +101,7 @@ final class FileFetcher {
     private CompletableFuture<Void> verifyFile(IncomingFile file) {
         return Futures.repeatWhile(context.loop(), () -> {
                     session.renewIfDue();
+                    stepCount++;
                     return context.runBlocking(purpose, file::verifyNext);
                 })
                 .exceptionallyCompose(failure -> {

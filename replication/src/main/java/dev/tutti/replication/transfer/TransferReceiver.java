@@ -62,6 +62,7 @@ public final class TransferReceiver {
     private long receivedBytes;
     private long fetchNanos;
     private int fetchCount;
+    private long comparedSliceCount;
     private boolean isCancelled;
 
     /** The first partition of the page in summary, or null if that is the first page. */
@@ -158,6 +159,11 @@ public final class TransferReceiver {
         return fetchNanos;
     }
 
+    /** Rises while the transfer advances, also through pages without rows and within a file. */
+    public long getStepCount() {
+        return pageIndex + comparedSliceCount + files.getStepCount();
+    }
+
     /** Makes {@link #run} fail instead of requesting a further page. */
     public void cancel() {
         isCancelled = true;
@@ -203,6 +209,7 @@ public final class TransferReceiver {
 
     private CompletableFuture<PageRequest> comparePage(PageComparator comparator, PageSummary page, int index) {
         remote.renewIfDue();
+        comparedSliceCount++;
         int sliceBytes = 2 * context.settings().pageBytes();
         return context.runBlocking(
                         purpose,

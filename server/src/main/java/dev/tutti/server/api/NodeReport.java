@@ -55,7 +55,7 @@ public record NodeReport(
      * @param requestsPerSecond the reads and writes that succeeded
      * @param failuresPerSecond those that were refused, timed out or failed, through no fault of the statement
      * @param p99Micros of those that were not refused
-     * @param slowRequests the latest few, of any period, newest first; null from an earlier release
+     * @param slowRequests the latest and the slowest few, of any period, newest first; null from an earlier release
      */
     public record Traffic(
             long requestsPerSecond,

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The requests that stand out on one node.
  *
- * @param slowRequests the latest ones above {@code client.slow_request_threshold}, newest first
+ * @param slowRequests the latest and the slowest ones above {@code client.slow_request_threshold}, newest first
  */
 public record RequestReport(List<SlowRequest> slowRequests) {
     /**

@@ -66,6 +66,7 @@ public final class NodeMonitor {
     public void start() {
         loop.execute(() -> {
             requests.start();
+            statusCollector.start();
             loop.scheduleRepeatedly(MetricsHistory.SAMPLING_PERIOD.toNanos(), this::recordHistory);
             ClusterEventLog.start(loop, node.getCluster());
             collector.start(this::getNodeReport);

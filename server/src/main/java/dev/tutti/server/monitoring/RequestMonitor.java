@@ -15,6 +15,7 @@ import dev.tutti.server.api.HotPartition;
 import dev.tutti.server.api.NodeReport.Traffic;
 import dev.tutti.server.api.RequestReport;
 import dev.tutti.server.api.RequestReport.SlowRequest;
+import dev.tutti.server.api.SlowRequests;
 import dev.tutti.server.api.TopUsage;
 import dev.tutti.server.api.TopUsage.LargePartition;
 import dev.tutti.server.api.TopUsage.Load;
@@ -24,7 +25,6 @@ import dev.tutti.server.stall.StallDetector;
 import dev.tutti.server.stall.StallIndex;
 import dev.tutti.server.stall.StallLog;
 import dev.tutti.storage.PartitionSize;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
@@ -90,11 +90,24 @@ public final class RequestMonitor implements RequestObserver {
         private final List<ClientCounter> activeClients = new ArrayList<>();
         private RequestTally tally = new RequestTally();
         private List<UnexplainedRequest> slowRequests = new ArrayList<>();
+        private long maxLatencyNanos;
         private SlowRequestSampler tail = new SlowRequestSampler();
 
         ShardRecorder(EventLoop loop, DataService dataService) {
             this.loop = loop;
             sampler = new PartitionSampler(dataService, loop.getRandom());
+        }
+
+        /** Once the period's list is full, a request that is slower than all before it replaces the last entry. */
+        boolean tryAdmitSlowRequest(long latencyNanos) {
+            if (slowRequests.size() == MAX_SLOW_REQUEST_COUNT) {
+                if (latencyNanos <= maxLatencyNanos) {
+                    return false;
+                }
+                slowRequests.removeLast();
+            }
+            maxLatencyNanos = Math.max(maxLatencyNanos, latencyNanos);
+            return true;
         }
 
         Period endPeriod() {
@@ -105,6 +118,7 @@ public final class RequestMonitor implements RequestObserver {
                     sampler.takeSample(),
                     activeClients.stream().map(ClientCounter::takeUsage).toList());
             activeClients.clear();
+            maxLatencyNanos = 0;
             tail = new SlowRequestSampler();
             tally = new RequestTally();
             slowRequests = new ArrayList<>();
@@ -117,7 +131,7 @@ public final class RequestMonitor implements RequestObserver {
     private final long slowThresholdNanos;
     private final ShardRecorder[] recorders;
     private final RequestTally total = new RequestTally();
-    private final ArrayDeque<SlowRequest> slowRequests = new ArrayDeque<>();
+    private List<SlowRequest> slowRequests = List.of();
     private List<Map.Entry<Partition, Double>> hotPartitionRates = List.of();
     private TopUsage busiest = TopUsage.NONE;
     private volatile long failuresPerSecond;
@@ -169,7 +183,7 @@ public final class RequestMonitor implements RequestObserver {
         }
         if (latencyNanos > slowThresholdNanos
                 && kind != RequestKind.OTHER
-                && recorder.slowRequests.size() < MAX_SLOW_REQUEST_COUNT) {
+                && recorder.tryAdmitSlowRequest(latencyNanos)) {
             recorder.slowRequests.add(new UnexplainedRequest(
                     StallLog.convertToMicros(System.nanoTime()),
                     latencyNanos / 1_000,
@@ -247,7 +261,7 @@ public final class RequestMonitor implements RequestObserver {
     }
 
     RequestReport createReport() {
-        return new RequestReport(List.copyOf(slowRequests));
+        return new RequestReport(slowRequests);
     }
 
     Traffic describeTraffic(ClusterMetadata metadata) {
@@ -259,7 +273,7 @@ public final class RequestMonitor implements RequestObserver {
                 failuresPerSecond,
                 p99Micros,
                 hotPartitions,
-                slowRequests.stream().limit(MAX_REPORTED_SLOW_REQUEST_COUNT).toList());
+                SlowRequests.select(slowRequests, Function.identity(), MAX_REPORTED_SLOW_REQUEST_COUNT));
     }
 
     private static Optional<HotPartition> describePartition(
@@ -315,12 +329,11 @@ public final class RequestMonitor implements RequestObserver {
         tailThresholdNanos = Math.max(StallDetector.THRESHOLD_NANOS, p99Micros * 1_000);
         var index =
                 new StallIndex(stalls.listStalls(StallLog.convertToMicros(System.nanoTime() - MAX_STALL_AGE_NANOS)));
+        var candidates = new ArrayList<>(slowRequests);
         for (Period period : periods) {
             period.tail().addCauses(index, tailCauseCounts);
-            period.slowRequests().forEach(request -> slowRequests.addFirst(request.explain(index)));
+            period.slowRequests().forEach(request -> candidates.add(request.explain(index)));
         }
-        while (slowRequests.size() > MAX_SLOW_REQUEST_COUNT) {
-            slowRequests.removeLast();
-        }
+        slowRequests = SlowRequests.select(candidates, Function.identity(), MAX_SLOW_REQUEST_COUNT);
     }
 }

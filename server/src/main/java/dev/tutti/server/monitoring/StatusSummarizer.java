@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +44,11 @@ final class StatusSummarizer {
 
     /** @param localWarnings of the reporting node; they come first */
     static ClusterStatus summarize(
-            String reportingAddress, ClusterMetadata metadata, List<MemberStatus> members, List<String> localWarnings) {
+            String reportingAddress,
+            ClusterMetadata metadata,
+            List<MemberStatus> members,
+            List<String> localWarnings,
+            MemberObservations observations) {
         List<Summary> racks = members.stream()
                 .collect(Collectors.groupingBy(MemberStatus::rack, TreeMap::new, Collectors.toList()))
                 .entrySet()
@@ -71,7 +76,12 @@ final class StatusSummarizer {
         List<String> acceptors = metadata.getAcceptorIds().stream()
                 .map(nodeId -> metadata.requireNode(nodeId).address())
                 .toList();
-        List<Transfer> moves = listMoves(metadata, reportsByNodeId);
+        List<Transfer> moves = listMoves(metadata, reportsByNodeId, observations);
+        List<Transfer> catchUps = listCatchUps(members);
+        Set<String> catchUpAddresses = catchUps.stream().map(Transfer::address).collect(Collectors.toSet());
+        // A node that has just returned reports no catch-up yet. While another one is down, no watermark advances.
+        Predicate<MemberStatus> isCatchingUp = member -> catchUpAddresses.contains(member.address())
+                || (total.upCount() == total.nodeCount() && observations.lagsSinceAbsence(member));
         List<String> warnings = Stream.of(
                         localWarnings.stream().map(warning -> reportingAddress + ": " + warning),
                         checkAcceptorMajority(acceptors, members).stream(),
@@ -88,7 +98,8 @@ final class StatusSummarizer {
                 reportingAddress,
                 metadata.getEpoch(),
                 metadata.getProtocolVersion(),
-                Verdicts.judgeCluster(total, keyspaces, members, moves, !warnings.isEmpty(), dependsOnSilentNodes),
+                Verdicts.judgeCluster(
+                        total, keyspaces, members, moves, isCatchingUp, !warnings.isEmpty(), dependsOnSilentNodes),
                 keyspaces,
                 total,
                 racks,
@@ -96,7 +107,7 @@ final class StatusSummarizer {
                 acceptors,
                 metadata.countRanges(ReplicaSet::isMoving),
                 moves,
-                listCatchUps(members),
+                catchUps,
                 combineHotPartitions(reports, total),
                 warnings,
                 TopUsage.combine(reports.stream()
@@ -119,16 +130,29 @@ final class StatusSummarizer {
 
     /** A sum over nodes would fall whenever one of them finished before another. */
     private static List<Transfer> listCatchUps(List<MemberStatus> members) {
+        long minUptimeSeconds = getReports(members).stream()
+                .mapToLong(NodeReport::uptimeSeconds)
+                .min()
+                .orElse(0);
         return members.stream()
                 .flatMap(member -> Stream.ofNullable(member.report())
-                        .flatMap(report -> report.catchUps().stream())
+                        .flatMap(report -> report.catchUps().stream()
+                                .filter(catchUp ->
+                                        catchUp.receivedBytes() > 0 || !hasOutlastedRestart(report, minUptimeSeconds)))
                         .map(catchUp -> catchUp.withAddress(member.address())))
                 .sorted(Comparator.comparingInt(Transfer::countRemainingRanges).reversed())
                 .toList();
     }
 
-    /** A receiver that is absent reports nothing, so its part of a move comes from the metadata. */
-    private static List<Transfer> listMoves(ClusterMetadata metadata, Map<Integer, NodeReport> reportsByNodeId) {
+    /** A node lags behind all its peers also if they were the ones away. It then compares with them, but has missed nothing. */
+    private static boolean hasOutlastedRestart(NodeReport report, long minUptimeSeconds) {
+        long lagSeconds = report.repairLagMillis() / 1_000;
+        return minUptimeSeconds < lagSeconds && lagSeconds < report.uptimeSeconds();
+    }
+
+    /** A receiver that is absent reports nothing, so its part of a move comes from the metadata and its last report. */
+    private static List<Transfer> listMoves(
+            ClusterMetadata metadata, Map<Integer, NodeReport> reportsByNodeId, MemberObservations observations) {
         var parts = new ArrayList<Transfer>();
         for (KeyspaceMetadata keyspace : metadata.getKeyspaces()) {
             List<Transfer> reportedParts = reportsByNodeId.values().stream()
@@ -138,7 +162,7 @@ final class StatusSummarizer {
             boolean isStalled =
                     reportedParts.stream().anyMatch(move -> !move.obstacle().isEmpty());
             var awaitedAddresses = new TreeSet<String>();
-            int unreportedCount = 0;
+            var unreportedCountsByAddress = new TreeMap<String, Integer>();
             for (RangeTable.Run<ReplicaSet> run : keyspace.replicaSets().getRuns()) {
                 ReplicaSet replicas = run.value();
                 if (!replicas.isMoving()) {
@@ -152,19 +176,36 @@ final class StatusSummarizer {
                             && (report == null
                                     || report.moves().stream()
                                             .noneMatch(move -> move.keyspace().equals(keyspace.name())))) {
-                        unreportedCount += run.length();
+                        unreportedCountsByAddress.merge(node.address(), run.length(), Integer::sum);
                     }
                     if (report == null && node.state() != NodeState.REMOVING && (isReceiver || isStalled)) {
                         awaitedAddresses.add(node.address());
                     }
                 }
             }
-            if (unreportedCount > 0 || !awaitedAddresses.isEmpty()) {
-                parts.add(new Transfer(keyspace.name(), 0, unreportedCount, 0, -1, describeWait(awaitedAddresses)));
+            if (!awaitedAddresses.isEmpty()) {
+                parts.add(new Transfer(keyspace.name(), 0, 0, 0, -1, describeWait(awaitedAddresses)));
             }
+            unreportedCountsByAddress.forEach((address, rangeCount) ->
+                    parts.add(describeUnreportedPart(keyspace.name(), rangeCount, observations.getLastMoves(address))));
             parts.addAll(reportedParts);
         }
         return Transfer.combineByKeyspace(parts.stream());
+    }
+
+    private static Transfer describeUnreportedPart(String keyspace, int pendingCount, List<Transfer> lastMoves) {
+        Transfer last = lastMoves.stream()
+                .filter(move -> move.keyspace().equals(keyspace))
+                .findFirst()
+                .orElseGet(() -> new Transfer(keyspace, 0, 0, 0, -1, ""));
+        int totalCount = Math.max(pendingCount, last.totalRangeCount());
+        return new Transfer(
+                keyspace,
+                Math.max(last.completedRangeCount(), totalCount - pendingCount),
+                totalCount,
+                last.receivedBytes(),
+                -1,
+                "");
     }
 
     private static String describeWait(Set<String> addresses) {

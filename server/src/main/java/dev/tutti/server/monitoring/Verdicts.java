@@ -37,6 +37,7 @@ final class Verdicts {
             List<Availability> keyspaces,
             List<MemberStatus> members,
             List<Transfer> moves,
+            Predicate<MemberStatus> isCatchingUp,
             boolean hasWarnings,
             boolean dependsOnSilentNodes) {
         List<NodeReport> reports = StatusSummarizer.getReports(members);
@@ -47,7 +48,7 @@ final class Verdicts {
         if (failureShare > 0) {
             faults.add(formatShare(failureShare) + " of the requests fail.");
         }
-        faults.addAll(describeNodeFaults(total, members));
+        faults.addAll(describeNodeFaults(total, members, isCatchingUp));
         boolean lacksReplicas =
                 members.stream().anyMatch(member -> member.report() == null && !isStartingToJoin(member))
                         || reports.stream().anyMatch(NodeReport::hasUnwritableDisk);
@@ -83,7 +84,8 @@ final class Verdicts {
         return member.isUp() && hasState(member, NodeState.ADMITTED);
     }
 
-    private static List<String> describeNodeFaults(Summary total, List<MemberStatus> members) {
+    private static List<String> describeNodeFaults(
+            Summary total, List<MemberStatus> members, Predicate<MemberStatus> isCatchingUp) {
         var faults = new ArrayList<String>();
         String downCount = String.format(
                 Locale.ROOT, "down (%,d of %,d nodes)", total.nodeCount() - total.upCount(), total.nodeCount());
@@ -103,10 +105,7 @@ final class Verdicts {
                                 "not accepting clients"),
                         describeNodes(members, matchReport(NodeReport::isDiskFull), "out of disk space"),
                         describeNodes(members, matchReport(NodeReport::isDiskHung), "waiting for a hung disk"),
-                        describeNodes(
-                                members,
-                                matchReport(report -> !report.catchUps().isEmpty()),
-                                "catching up"))
+                        describeNodes(members, isCatchingUp, "catching up"))
                 .forEach(sentence -> sentence.ifPresent(faults::add));
         return faults;
     }

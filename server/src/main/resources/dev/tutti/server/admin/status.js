@@ -5,6 +5,10 @@ const MAX_HISTORY_LENGTH = 900;
 const MAX_NODE_ROW_COUNT = 20;
 const MAX_REPORT_ROW_COUNT = 10;
 const MAX_SLOW_REQUEST_ROW_COUNT = 20;
+const MAX_SLOWEST_REQUEST_COUNT = 8;
+const RECENT_REQUEST_MILLIS = 300_000;
+// A node displaces a listed one only if it is this many times as slow.
+const LISTED_LATENCY_FACTOR = 3;
 const MAX_LINK_COUNT = 5;
 const FETCH_TIMEOUT_MILLIS = 5000;
 const CATEGORY_BY_SEVERITY = { HEALTHY: "serving", DEGRADED: "attention", OUTAGE: "down" };
@@ -49,17 +53,29 @@ function formatBytes(bytes) {
   return `${(bytes / 1024 ** exponent).toFixed(exponent ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB"][exponent]}`;
 }
 
-function classifyNode({ isUp, isExcluded, report, membership }) {
+function classifyNode({ isUp, isExcluded, isCatchingUp, report, membership }) {
   if (!isUp) return "down";
   if (isExcluded) return "attention";
   if (membership === "ADMITTED" && !report?.warnings.length) return "moving";
-  if (report?.state !== "SERVING" || report.warnings.length > 0 || report.catchUps.length > 0) return "attention";
+  if (report?.state !== "SERVING" || report.warnings.length > 0 || isCatchingUp) return "attention";
   return membership === "NORMAL" ? "serving" : "moving";
 }
 
-function describeState({ isUp, isExcluded, report, membership }) {
-  const state = isUp ? (report?.state ?? "no report") + (report?.catchUps.length ? ", catching up" : "") : "down";
+function describeState({ isUp, isExcluded, isCatchingUp, report, membership }) {
+  const state = isUp ? (report?.state ?? "no report") + (isCatchingUp ? ", catching up" : "") : "down";
   return [state, isExcluded && "excluded", membership !== "NORMAL" && membership].filter(Boolean).join(", ").toLowerCase();
+}
+
+/** Makes the children of element equal to newChildren. It keeps the nodes that it can, so that they keep a click or the focus. */
+function patchChildren(element, newChildren) {
+  const oldChildren = [...element.childNodes];
+  oldChildren.slice(newChildren.length).forEach((child) => child.remove());
+  newChildren.forEach((child, index) => {
+    const oldChild = oldChildren[index];
+    if (!oldChild) element.append(child);
+    else if (child.nodeType === Node.ELEMENT_NODE && oldChild.cloneNode().isEqualNode(child.cloneNode())) patchChildren(oldChild, [...child.childNodes]);
+    else if (!oldChild.isEqualNode(child)) oldChild.replaceWith(child);
+  });
 }
 
 /** Replaces an element's content, unless that would clear a selection. The element is then labelled as paused. */
@@ -67,9 +83,15 @@ function renderContent(id, ...children) {
   const element = findElement(id);
   const selection = getSelection();
   const isSelected = !selection.isCollapsed && selection.containsNode(element, true);
-  const isCurrent = createElement("div", {}, ...children).innerHTML === element.innerHTML;
+  const content = createElement("div", {}, ...children);
+  const isCurrent = content.innerHTML === element.innerHTML;
   element.classList.toggle("paused", isSelected && !isCurrent);
-  if (!isSelected && !isCurrent) element.replaceChildren(...children);
+  if (isSelected || isCurrent) return;
+  const focusedLink = element.querySelector("a:focus");
+  patchChildren(element, [...content.childNodes]);
+  if (focusedLink && !focusedLink.isConnected) {
+    [...element.querySelectorAll("a")].find((link) => link.href === focusedLink.href)?.focus({ preventScroll: true });
+  }
 }
 
 /** Each column is [heading, function of a row, optional class]. */
@@ -167,17 +189,22 @@ function renderRacks({ racks, nodes }) {
   ]);
 }
 
+let listedAddresses = new Set();
+
+/** Selects nodes by urgency, but orders those of one category by address, so that a refresh does not move a row. */
 function renderNodes(nodes) {
   const filter = findElement("filter").value.trim().toLowerCase();
   const rankNode = (node) => Object.keys(CATEGORIES).indexOf(classifyNode(node));
-  const getP99Micros = (node) => node.report?.traffic.p99Micros ?? 0;
+  const weighLatency = (node) => (node.report?.traffic.p99Micros ?? 0) * (listedAddresses.has(node.address) ? LISTED_LATENCY_FACTOR : 1);
+  const compareAddresses = (first, second) => first.address.localeCompare(second.address, "en", { numeric: true });
   const matches = nodes
     .filter((node) => `${node.address} ${node.rack} ${describeState(node)}`.toLowerCase().includes(filter))
-    .sort((first, second) => rankNode(first) - rankNode(second) || getP99Micros(second) - getP99Micros(first)
-      || first.address.localeCompare(second.address, "en", { numeric: true }));
+    .sort((first, second) => rankNode(first) - rankNode(second) || weighLatency(second) - weighLatency(first) || compareAddresses(first, second));
+  const listed = matches.slice(0, MAX_NODE_ROW_COUNT).sort((first, second) => rankNode(first) - rankNode(second) || compareAddresses(first, second));
+  listedAddresses = new Set(listed.map((node) => node.address));
   const readReport = (field, format) => (node) => (node.report ? format(node.report[field]) : NO_VALUE);
   const readTraffic = (field, format) => readReport("traffic", (traffic) => format(traffic[field]));
-  renderTable("nodes", matches.slice(0, MAX_NODE_ROW_COUNT), [
+  renderTable("nodes", listed, [
     ["Address", (node) => createNodeLink(node.address), "text"],
     ["Rack", (node) => node.rack, "text secondary"],
     ["State", (node) => createElement("span", { className: `label ${classifyNode(node)}` }, describeState(node)), "text"],
@@ -241,13 +268,19 @@ function renderRequests({ hotPartitions, topUsage, nodes, reportingAddress }, { 
     .flatMap(({ address, report }) =>
       (address === reportingAddress ? slowRequests : (report?.traffic.slowRequests ?? [])).map((request) => ({ ...request, address })))
     .sort((first, second) => second.timeMillis - first.timeMillis);
-  renderOptionalTable("slow-requests", latestRequests.slice(0, MAX_SLOW_REQUEST_ROW_COUNT), [
+  const slowestRequests = latestRequests
+    .filter((request) => latestRequests[0].timeMillis - request.timeMillis < RECENT_REQUEST_MILLIS)
+    .sort((first, second) => second.latencyMicros - first.latencyMicros)
+    .slice(0, MAX_SLOWEST_REQUEST_COUNT);
+  const listedRequests = [...new Set([...slowestRequests, ...latestRequests])].slice(0, MAX_SLOW_REQUEST_ROW_COUNT);
+  renderOptionalTable("slow-requests", latestRequests.filter((request) => listedRequests.includes(request)), [
     ["Statement", (request) => renderName(request.statement), "text name"],
     ["Token", (request) => request.token ?? NO_VALUE],
     ["Coordinator", (request) => createNodeLink(request.address), "text"],
     ["Time", (request) => formatTime(request.timeMillis), "text"],
     ["Outcome", (request) => request.outcome, "text"],
     ["Latency", (request) => formatLatency(request.latencyMicros)],
+    ["Cause", (request) => request.cause ?? NO_VALUE, "text"],
   ]);
 }
 
@@ -297,6 +330,8 @@ async function refreshPage() {
   let isCurrent = false;
   try {
     const [status, requests, history] = await Promise.all(["status", "requests", "history"].map(fetchJson));
+    const catchUpAddresses = new Set(status.catchUps.map((catchUp) => catchUp.address));
+    status.nodes.forEach((node) => (node.isCatchingUp = catchUpAddresses.has(node.address)));
     latestNodes = status.nodes;
     latestAddress = status.reportingAddress;
     lastContactMillis = Date.now();

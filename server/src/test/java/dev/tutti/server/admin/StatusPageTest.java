@@ -94,7 +94,7 @@ class StatusPageTest {
         assertThat(getText("#lag-chart .u-legend")).contains("this node", "worst node");
         assertThat(getText("#transfers")).contains("zolt: catch-up of 10.0.0.4", "300 / 1,000", "10.0 min");
         assertThat(getText("#slow-requests"))
-                .contains(MARKUP, Long.toString(Long.MIN_VALUE + 1))
+                .contains(MARKUP, Long.toString(Long.MIN_VALUE + 1), "GC")
                 .doesNotContain("null");
         assertThat(browser.executeScript("return document.querySelector('#slow-requests a').href"))
                 .isEqualTo("http://10.0.0.5:" + port + "/");
@@ -149,6 +149,26 @@ class StatusPageTest {
         isDown = _ -> false;
         waitForVerdict("QUORUM is served.", "serving");
         assertThat(getText("#agreement")).isEqualTo("Copies agree up to 4 s ago.");
+    }
+
+    @Test
+    void keepsRowsAndFocusWhileLatenciesChange() {
+        openSmallCluster();
+        String getAddresses = "return [...document.querySelectorAll('#nodes a')].map((link) => link.text)";
+        Object expectedAddresses = browser.executeScript(getAddresses);
+        browser.executeScript("window.link = document.querySelectorAll('#nodes a')[1]; link.focus()");
+        var requests = IntStream.range(0, 5)
+                .mapToObj(index -> new SlowRequest(9_000 + index, "SELECT zolt.likes", 60_000, "OK", null, null))
+                .toList();
+
+        getReport = nodeId -> TestReports.createReport(new NodeReport.Traffic(
+                1, 0, 1_000L * nodeId, List.of(), nodeId == 2 ? List.of(REMOTE_REQUEST) : requests));
+        waitUntil(() -> getText("#nodes").contains("6.0 ms"));
+
+        assertThat(browser.executeScript(getAddresses)).isEqualTo(expectedAddresses);
+        assertThat(browser.executeScript("return document.activeElement === link"))
+                .isEqualTo(true);
+        assertThat(getText("#slow-requests")).contains("2000.0 ms");
     }
 
     @Test

@@ -61,7 +61,7 @@ class StatusSummarizerTest {
                         : member)
                 .toList();
 
-        assertThat(StatusSummarizer.summarize("10.0.0.2", cluster, members, List.of())
+        assertThat(StatusSummarizer.summarize("10.0.0.2", cluster, members, List.of(), new MemberObservations())
                         .verdict()
                         .headline())
                 .startsWith(
@@ -200,6 +200,54 @@ class StatusSummarizerTest {
             assertThat(move.obstacle()).startsWith("waiting for 10.0.0.7;");
             assertThat(move.totalRangeCount()).isEqualTo(status.movingRangeCount());
         });
+    }
+
+    @Test
+    void keepsProgressOfReceiverThatGoesDown() {
+        ClusterMetadata joining =
+                apply(apply(cluster, new RingChange.Join(createCandidate(7, 3))), new RingChange.Activate(List.of(7)));
+        var observations = new MemberObservations();
+        NodeReport receiver = TestReports.createIdleReport(List.of(new Transfer("zolt", 100, 341, 7, 9, "")), 0, false);
+        TestReports.summarize(joining, node -> node.id() == 7 ? receiver : IDLE, observations, 0);
+
+        Transfer move = TestReports.summarize(joining, node -> node.id() == 7 ? null : IDLE, observations, 1)
+                .moves()
+                .getFirst();
+
+        assertThat(move.completedRangeCount()).isGreaterThanOrEqualTo(100);
+        assertThat(move.receivedBytes()).isEqualTo(7);
+        assertThat(move.obstacle()).startsWith("waiting for 10.0.0.7;");
+    }
+
+    @Test
+    void namesReturnedNodeUntilItsWatermarkPassesItsAbsence() {
+        var observations = new MemberObservations();
+        observations.recordAbsence("10.0.0.3", 0);
+        NodeReport lagging = TestReports.createIdleReport(List.of(), 17_000, false);
+
+        assertThat(TestReports.summarize(cluster, _ -> lagging, observations, 1_000_000_000L)
+                        .verdict()
+                        .headline())
+                .isEqualTo("QUORUM is served. 10.0.0.3 in rack1 is catching up.");
+        assertThat(TestReports.summarize(cluster, _ -> lagging, observations, 18_000_000_000L)
+                        .verdict()
+                        .severity())
+                .isEqualTo(Severity.HEALTHY);
+    }
+
+    @Test
+    void omitsCatchUpOfRackThatOutlastedTheOthersUnlessItReceivesRows() {
+        NodeReport restarted = TestReports.createCatchUpReport(0, 25_000, 3);
+        NodeReport survivor = TestReports.createCatchUpReport(0, 25_000, 3_600);
+        NodeReport receiver = TestReports.createCatchUpReport(1, 25_000, 3_600);
+
+        assertThat(summarize(cluster, node -> node.id() % 3 == 0 ? survivor : restarted)
+                        .verdict()
+                        .headline())
+                .isEqualTo("QUORUM is served. rack2, rack3 are catching up.");
+        assertThat(summarize(cluster, node -> node.id() % 3 == 0 ? receiver : restarted)
+                        .catchUps())
+                .hasSize(6);
     }
 
     @Test

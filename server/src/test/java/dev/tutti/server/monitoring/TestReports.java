@@ -60,13 +60,28 @@ public final class TestReports {
             NodeReport.Traffic traffic,
             List<NodeReport.UnavailableRanges> unavailableRanges,
             List<Transfer> catchUps) {
-        return createReport(state, traffic, unavailableRanges, List.of(), catchUps, 4_000, false, false);
+        return createReport(state, traffic, unavailableRanges, List.of(), catchUps, 4_000, false, false, 3_600);
     }
 
     public static NodeReport createIdleReport(List<Transfer> moves, long repairLagMillis, boolean isDiskFull) {
         var traffic = new NodeReport.Traffic(0, 0, 0, List.of(), List.of());
         return createReport(
-                ProcessState.SERVING, traffic, List.of(), moves, List.of(), repairLagMillis, isDiskFull, false);
+                ProcessState.SERVING, traffic, List.of(), moves, List.of(), repairLagMillis, isDiskFull, false, 3_600);
+    }
+
+    static NodeReport createCatchUpReport(long receivedBytes, long repairLagMillis, long uptimeSeconds) {
+        var traffic = new NodeReport.Traffic(0, 0, 0, List.of(), List.of());
+        var catchUp = new Transfer("zolt", 0, 9, receivedBytes, -1, "");
+        return createReport(
+                ProcessState.SERVING,
+                traffic,
+                List.of(),
+                List.of(),
+                List.of(catchUp),
+                repairLagMillis,
+                false,
+                false,
+                uptimeSeconds);
     }
 
     private static NodeReport createReport(
@@ -77,13 +92,14 @@ public final class TestReports {
             List<Transfer> catchUps,
             long repairLagMillis,
             boolean isDiskFull,
-            boolean isAcceptorFenced) {
+            boolean isAcceptorFenced,
+            long uptimeSeconds) {
         return new NodeReport(
                 state,
                 true,
                 isDiskFull,
                 false,
-                3_600,
+                uptimeSeconds,
                 traffic,
                 0,
                 repairLagMillis,
@@ -107,7 +123,8 @@ public final class TestReports {
     public static NodeReport createRebootedReport(int keyspaceId) {
         var ranges = new NodeReport.UnavailableRanges(keyspaceId, new byte[] {1}, new byte[] {1}, new byte[0]);
         var traffic = new NodeReport.Traffic(0, 0, 0, List.of(), List.of());
-        return createReport(ProcessState.SERVING, traffic, List.of(ranges), List.of(), List.of(), 4_000, false, true);
+        return createReport(
+                ProcessState.SERVING, traffic, List.of(ranges), List.of(), List.of(), 4_000, false, true, 3_600);
     }
 
     public static NodeReport createReport(NodeReport.Traffic traffic) {
@@ -116,6 +133,14 @@ public final class TestReports {
 
     /** @param getReport returns null for a node that is down */
     public static ClusterStatus summarize(ClusterMetadata metadata, Function<NodeInfo, NodeReport> getReport) {
+        return summarize(metadata, getReport, new MemberObservations(), 0);
+    }
+
+    static ClusterStatus summarize(
+            ClusterMetadata metadata,
+            Function<NodeInfo, NodeReport> getReport,
+            MemberObservations observations,
+            long nowNanos) {
         List<MemberStatus> members = metadata.getNodes().stream()
                 .map(node -> {
                     NodeReport report = getReport.apply(node);
@@ -131,6 +156,7 @@ public final class TestReports {
                             report);
                 })
                 .toList();
-        return StatusSummarizer.summarize(members.getFirst().address(), metadata, members, List.of());
+        observations.recordStatus(members, nowNanos);
+        return StatusSummarizer.summarize(members.getFirst().address(), metadata, members, List.of(), observations);
     }
 }

@@ -59,6 +59,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The log-structured {@link StorageEngine}: wires its parts, admits writes and owns the life cycle. */
@@ -484,13 +485,12 @@ public final class LsmEngine implements StorageEngine {
 
     @Override
     public StorageStatistics getStatistics() {
-        List<SortedFile> files =
-                catalog.getView().files().listAll().stream().map(LiveFile::file).toList();
+        List<LiveFile> files = catalog.getView().files().listAll();
         long wallMicros = tasks.getLoop().getClock().getWallMicros();
         return new StorageStatistics(
                 files.size(),
                 catalog.getView().files().getLayerCount(),
-                SortedFile.sumSizes(files),
+                sumOwnedShares(files, SortedFile::getSizeBytes),
                 log.getSizeBytes(),
                 catalog.getView().memtables().stream()
                         .mapToLong(Memtable::getSizeBytes)
@@ -498,10 +498,11 @@ public final class LsmEngine implements StorageEngine {
                 reads.getCache().getSizeBytes(),
                 store.getCachedIndexBytes(),
                 planner.getDebtBytes(),
-                files.stream()
-                        .flatMap(file -> file.getSummary().tables().stream())
-                        .mapToLong(table -> table.estimateDeadRowCount(wallMicros))
-                        .sum(),
+                sumOwnedShares(
+                        files,
+                        file -> file.getSummary().tables().stream()
+                                .mapToLong(table -> table.estimateDeadRowCount(wallMicros))
+                                .sum()),
                 isDiskFull(),
                 damage.getReportCount(),
                 writeCount,
@@ -517,8 +518,13 @@ public final class LsmEngine implements StorageEngine {
                 scans.getBlockCount(),
                 reads.getStoredBlocks().getSizeBytes(),
                 reads.getStoredBlocks().getHitCount(),
-                PartitionSize.findLargest(
-                        catalog.getView().files().listAll().stream().flatMap(LiveFile::streamLargestPartitions)));
+                PartitionSize.findLargest(files.stream().flatMap(LiveFile::streamLargestPartitions)));
+    }
+
+    private static long sumOwnedShares(List<LiveFile> files, ToLongFunction<SortedFile> getValue) {
+        return Math.round(files.stream()
+                .mapToDouble(file -> file.getOwnedShare() * getValue.applyAsLong(file.file()))
+                .sum());
     }
 
     private void stopAfterFailure(IOException failure) {

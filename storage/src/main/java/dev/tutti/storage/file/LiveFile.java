@@ -132,6 +132,11 @@ public final class LiveFile {
                         && spans.stream().anyMatch(span -> span.contains(partition.tableId(), partition.token())));
     }
 
+    /** Returns this engine's share of the file's ranges. After a change of the shard count, several engines link one file. */
+    public double getOwnedShare() {
+        return (double) ownedRanges.cardinality() / Math.max(1, file.getRanges().cardinality());
+    }
+
     /** Returns the estimated stored size of the visible part. */
     public long getLiveBytes() {
         return liveBytes;

@@ -80,6 +80,8 @@ public final class Pull {
     private long checkedChangeCount = -1;
     private long openDurationNanos;
     private boolean isImporting;
+    private long reportedStepCount;
+    private long reportedBytes;
     private long observedSourcePosition = -1;
     private @Nullable TransferReceiver receiver;
 
@@ -191,6 +193,18 @@ public final class Pull {
                         startNanos,
                         getTally().sourceRowCount()))
                 .toList();
+    }
+
+    /** Adds what has happened since the last call to progress. */
+    void reportProgress(TransferProgress progress) {
+        long stepCount = receiver == null ? 0 : receiver.getStepCount();
+        long receivedBytes = getTally().receivedRowBytes() + getTally().shippedBytes();
+        // The first page is opened and compared also by a pull that fails each time.
+        boolean hasAdvanced = stepCount > Math.max(2, reportedStepCount);
+        progress.recordActivity(
+                links.getFirst().replica.keyspace.keyspaceId, receivedBytes - reportedBytes, hasAdvanced);
+        reportedStepCount = stepCount;
+        reportedBytes = receivedBytes;
     }
 
     Tally getTally() {

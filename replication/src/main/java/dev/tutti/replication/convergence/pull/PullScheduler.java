@@ -184,6 +184,15 @@ public final class PullScheduler {
         return bootstrapProgress;
     }
 
+    /** One pull can take minutes, so its progress counts before it ends. */
+    public void reportRunningPulls() {
+        lanes.forEach((kind, lane) -> lane.runningPulls.forEach(pull -> pull.reportProgress(getProgress(kind))));
+    }
+
+    private TransferProgress getProgress(LaneKind kind) {
+        return kind.isSnapshot() ? bootstrapProgress : catchUpProgress;
+    }
+
     public boolean isPullingBacklog() {
         return !Objects.requireNonNull(lanes.get(LaneKind.BACKLOG)).runningPulls.isEmpty();
     }
@@ -401,9 +410,7 @@ public final class PullScheduler {
                             delayPullsIfDiskIsFull(peer, context.getNowNanos() - pull.getStartNanos());
                         }
                     }
-                    (kind.isSnapshot() ? bootstrapProgress : catchUpProgress)
-                            .addReceivedBytes(
-                                    links.getFirst().replica.keyspace, tally.receivedRowBytes() + tally.shippedBytes());
+                    pull.reportProgress(getProgress(kind));
                     progressListener.run();
                     return failure == null;
                 });

@@ -18,8 +18,12 @@ public final class TransferProgress {
     /** The remaining count of a keyspace that has no transfer. */
     public static final int NO_TRANSFER = -1;
 
+    /** The first pulls wait for the start and are small, so the rate is measured after them, for at least this long. */
+    private static final long MIN_MEASURED_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private static final class Progress {
-        private final long startNanos;
+        private long firstCompletionNanos;
+        private int firstCompletedCount;
         private int remainingCount;
         private int completedCount;
         private long receivedBytes;
@@ -27,7 +31,6 @@ public final class TransferProgress {
         private long lastAdvanceNanos;
 
         Progress(long startNanos) {
-            this.startNanos = startNanos;
             lastAdvanceNanos = startNanos;
         }
     }
@@ -61,24 +64,31 @@ public final class TransferProgress {
             }
             progress.completedCount += Math.max(0, progress.remainingCount - remainingCount);
             progress.remainingCount = remainingCount;
+            if (progress.firstCompletedCount == 0) {
+                progress.firstCompletedCount = progress.completedCount;
+                progress.firstCompletionNanos = nowNanos;
+            }
         }
     }
 
-    void addReceivedBytes(KeyspaceReplicas keyspace, long byteCount) {
-        Progress progress = progressByKeyspaceId.get(keyspace.keyspaceId);
+    /** @param hasAdvanced whether a pull has done work that need not have brought any bytes */
+    void recordActivity(int keyspaceId, long byteCount, boolean hasAdvanced) {
+        Progress progress = progressByKeyspaceId.get(keyspaceId);
         if (progress != null) {
             progress.receivedBytes += byteCount;
-            progress.hasAdvanced |= byteCount > 0;
+            progress.hasAdvanced |= hasAdvanced || byteCount > 0;
         }
     }
 
     public Optional<ConvergenceStatus.Move> describeProgress(int keyspaceId, String keyspaceName, long nowNanos) {
         return Optional.ofNullable(progressByKeyspaceId.get(keyspaceId)).map(progress -> {
+            int measuredCount = progress.completedCount - progress.firstCompletedCount;
+            long measuredNanos = nowNanos - progress.firstCompletionNanos;
             // After the last range, the time depends on other replicas, which may be down.
-            long remainingSeconds = progress.completedCount == 0 || progress.remainingCount == 0
-                    ? -1
-                    : TimeUnit.NANOSECONDS.toSeconds(
-                            (nowNanos - progress.startNanos) / progress.completedCount * progress.remainingCount);
+            long remainingSeconds =
+                    measuredCount == 0 || measuredNanos < MIN_MEASURED_NANOS || progress.remainingCount == 0
+                            ? -1
+                            : TimeUnit.NANOSECONDS.toSeconds(measuredNanos / measuredCount * progress.remainingCount);
             return new ConvergenceStatus.Move(
                     keyspaceName,
                     progress.completedCount,
