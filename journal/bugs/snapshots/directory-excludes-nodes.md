@@ -6,6 +6,6 @@
 
 **Cause.** The command creates the directory with mode 0700, and the manual asked only that the nodes' user can write to the mount.
 
-**Fix.** The manual says to run the command as that user. The error still does not name the cause, and there is no test.
+**Fix.** The manual says to run the command as that user. The node's error says that its user lacks the permission, and gives the same advice. There is no test, since root passes every permission check.
 
 **Option that lost.** Giving the directory to its parent's owner would hand all data and the password hashes to whoever owns the mount point.

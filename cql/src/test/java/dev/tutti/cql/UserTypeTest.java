@@ -164,6 +164,18 @@ class UserTypeTest {
     }
 
     @Test
+    void quotesTypeNamedEmptyForDrivers() {
+        client.run(
+                "CREATE TYPE empty (a int)",
+                "CREATE TYPE not_empty (a frozen<empty>)",
+                "CREATE TABLE boxes (k int PRIMARY KEY, content map<frozen<empty>, frozen<not_empty>>)");
+
+        assertThat(client.select("SELECT type FROM system_schema.columns"))
+                .contains("'map<frozen<\"empty\">, frozen<not_empty>>'");
+        assertThat(client.select("SELECT field_types FROM system_schema.types")).contains("['frozen<\"empty\">']");
+    }
+
+    @Test
     void changesFieldsOfNonFrozenColumnSeparately() {
         client.run(
                 "CREATE TYPE place (city text, zip int)",

@@ -18,10 +18,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The rows of the system_schema tables. */
 final class SchemaRows {
+    private static final Pattern EMPTY_NAME = Pattern.compile("\\bempty\\b");
     private static final CollectionType TEXT_MAP = CollectionType.mapOf(NativeType.TEXT, NativeType.TEXT);
     private static final byte[] TABLE_FLAGS =
             CollectionType.setOf(NativeType.TEXT).join(List.of(Values.ofText("compound")));
@@ -93,7 +95,7 @@ final class SchemaRows {
                 "clustering_order", Values.ofText(column.kind() == ColumnKind.CLUSTERING ? order : "none"),
                 "kind", encodeKind(column.kind()),
                 "position", Values.ofInt(column.position()),
-                "type", Values.ofText(column.type().toString()));
+                "type", Values.ofText(quoteEmptyType(column.type().toString())));
     }
 
     static Stream<Map<String, byte[]>> createDroppedColumnRows(SchemaCatalog catalog) {
@@ -111,7 +113,7 @@ final class SchemaRows {
         ColumnMetadata column = drop.column();
         if (column != null) {
             row.put("kind", encodeKind(column.kind()));
-            row.put("type", Values.ofText(column.type()));
+            row.put("type", Values.ofText(quoteEmptyType(column.type())));
         }
         return row;
     }
@@ -127,7 +129,15 @@ final class SchemaRows {
                                 "keyspace_name", Values.ofText(name),
                                 "type_name", Values.ofText(type.name()),
                                 "field_names", encodeList(type.fields().stream().map(Field::name)),
-                                "field_types", encodeList(type.fields().stream().map(Field::type)))));
+                                "field_types",
+                                        encodeList(type.fields().stream()
+                                                .map(Field::type)
+                                                .map(SchemaRows::quoteEmptyType)))));
+    }
+
+    /** Drivers take the unquoted name empty for an internal type of Cassandra, and not for a user-defined type. */
+    private static String quoteEmptyType(String type) {
+        return EMPTY_NAME.matcher(type).replaceAll("\"empty\"");
     }
 
     private static byte[] encodeList(Stream<String> items) {

@@ -95,17 +95,24 @@ final class LinkStore {
         lastUseNanosByPart.remove(partName);
     }
 
+    /** Deletes those of partNames that exist, and returns them. A request's name is never resolved as a path. */
+    List<String> deleteParts(List<String> partNames) throws IOException {
+        List<String> existing = listParts().stream().filter(partNames::contains).toList();
+        for (String name : existing) {
+            deletePart(name);
+        }
+        return existing;
+    }
+
+    private List<String> listParts() throws IOException {
+        return fileSystem.exists(directory) ? fileSystem.list(directory) : List.of();
+    }
+
     /** Deletes the parts that were neither used nor first seen within the expiry, and returns their names. */
     List<String> deleteExpiredParts() throws IOException {
         long nowNanos = clock.getMonotonicNanos();
-        List<String> expired = (fileSystem.exists(directory) ? fileSystem.list(directory) : List.<String>of())
-                .stream()
-                        .filter(name ->
-                                nowNanos - lastUseNanosByPart.computeIfAbsent(name, _ -> nowNanos) >= EXPIRY_NANOS)
-                        .toList();
-        for (String name : expired) {
-            deletePart(name);
-        }
-        return expired;
+        return deleteParts(listParts().stream()
+                .filter(name -> nowNanos - lastUseNanosByPart.computeIfAbsent(name, _ -> nowNanos) >= EXPIRY_NANOS)
+                .toList());
     }
 }

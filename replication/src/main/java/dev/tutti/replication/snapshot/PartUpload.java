@@ -170,13 +170,14 @@ final class PartUpload implements Closeable {
             }
             captured.verifySpan(storedFile, position.fileIndex(), position.verifiedBytes(), endOffset);
         } catch (IOException | MalformedDataException e) {
-            if (position.isUploaded()) {
-                throw new SnapshotException("snapshot file " + path + " is unusable: " + e);
+            replaceObject(path, e);
+            return;
+        } catch (SnapshotException e) {
+            // The store has retried the read. If it still serves the object's head, it has lost the content.
+            if (position.isUploaded() || !servesHead()) {
+                throw e;
             }
-            // The upload keeps the key, so it also repairs the earlier snapshots that share the object.
-            LOGGER.warn("Uploading {} again, because it is unusable: {}", path, e.toString());
-            close();
-            position = position.beginUpload();
+            replaceObject(path, e);
             return;
         }
         String entityTag = Objects.requireNonNull(position.entityTag());
@@ -185,6 +186,24 @@ final class PartUpload implements Closeable {
         } else {
             finishFile(entityTag);
         }
+    }
+
+    private boolean servesHead() {
+        try {
+            return store.findHead(getKey()).isPresent();
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    /** The upload keeps the key, so it also repairs the earlier snapshots that share the object. */
+    private void replaceObject(Path path, Exception cause) throws IOException {
+        if (position.isUploaded()) {
+            throw new SnapshotException("snapshot file " + path + " is unusable: " + cause);
+        }
+        LOGGER.warn("Uploading {} again, because it is unusable: {}", path, cause.toString());
+        close();
+        position = position.beginUpload();
     }
 
     private void finishFile(String entityTag) throws IOException {

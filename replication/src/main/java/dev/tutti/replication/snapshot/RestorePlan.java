@@ -210,7 +210,8 @@ final class RestorePlan {
                 .orElseThrow(() -> new SnapshotException("table " + table.getQualifiedName()
                         + (requireTable(table).getRestoreState().isIncomplete()
                                 ? " has an incomplete restore of another snapshot, keyspace or release."
-                                : " already exists, and restoring into it could undo its deletes.")
+                                : " already exists, and restoring into it could undo its deletes. If an interrupted"
+                                        + " restore created it, that restore has completed the table.")
                         + " Restore under another keyspace name with --rename, choose other tables with --table,"
                         + " or drop the table first"));
         if (wasTruncated(requireTable(table), metadata)) {

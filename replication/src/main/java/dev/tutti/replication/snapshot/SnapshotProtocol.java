@@ -132,6 +132,9 @@ public final class SnapshotProtocol {
 
     public record Capture(List<Part> parts) {}
 
+    /** Makes a node delete the links of parts that it has captured, and that will not be copied. */
+    public record ReleaseRequest(List<String> partNames) {}
+
     /**
      * How far a part is copied and verified.
      *

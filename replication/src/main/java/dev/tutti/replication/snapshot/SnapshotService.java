@@ -38,6 +38,7 @@ import dev.tutti.storage.ScanRequest;
 import dev.tutti.storage.file.FileSummary;
 import dev.tutti.storage.rows.KeySelection;
 import java.io.Closeable;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -46,6 +47,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -57,6 +59,9 @@ import org.slf4j.LoggerFactory;
 public final class SnapshotService {
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotService.class);
     private static final int EXPIRY_CHECKS_PER_EXPIRY = 12;
+
+    /** A bucket's own timeouts and retries take minutes, during which other replicas could capture the ranges. */
+    private static final long BUCKET_CHECK_TIMEOUT_SECONDS = 30;
 
     private final ClusterService cluster;
     private final List<ShardContext> shards;
@@ -227,6 +232,13 @@ public final class SnapshotService {
         return new KeyspaceRanges(ranges.keyspace(), selected.toByteArray());
     }
 
+    /** Returns the names of the parts that had links. */
+    public CompletableFuture<List<String>> releaseParts(SnapshotProtocol.ReleaseRequest request) {
+        return Futures.callOn(
+                firstLoop,
+                () -> firstLoop.submitBlocking(WorkClass.BACKGROUND, () -> links.deleteParts(request.partNames())));
+    }
+
     /** Copies for {@link SnapshotProtocol#STEP_NANOS}, at the pace of the background scheduler. */
     public CompletableFuture<CopyProgress> copy(CopyRequest request) {
         return openDirectory(request.directory())
@@ -346,8 +358,15 @@ public final class SnapshotService {
         return Futures.callOn(
                 firstLoop,
                 () -> firstLoop.submitBlocking(WorkClass.BACKUP, () -> {
-                    if (!fileSystem.exists(directory.getIncompleteManifest())) {
-                        throw directory.createNotMountedError(directory.getIncompleteManifest());
+                    try {
+                        if (!fileSystem.exists(directory.getIncompleteManifest())) {
+                            throw directory.createNotMountedError(directory.getIncompleteManifest());
+                        }
+                    } catch (AccessDeniedException e) {
+                        throw new SnapshotException(
+                                "this node's user lacks the permission to read " + path
+                                        + ", which only its creator may use; run the command as the nodes' user",
+                                e);
                     }
                     return directory;
                 }));
@@ -355,14 +374,20 @@ public final class SnapshotService {
 
     /** Keeps a node that cannot use the bucket from capturing files, whose links would stay until they expire. */
     private CompletableFuture<?> requireIndex(BucketLocation bucket) {
-        return Futures.callOn(
-                firstLoop,
-                () -> firstLoop.submitBlocking(
-                        WorkClass.BACKUP,
-                        () -> objectStores
-                                .apply(bucket)
-                                .findHead(BucketKeys.INDEX)
-                                .orElseThrow(() -> new SnapshotException("this node cannot see " + bucket + "/"
-                                        + BucketKeys.INDEX + "; give all nodes the same S3 endpoint"))));
+        return Futures.callOn(firstLoop, () -> {
+            CompletableFuture<?> check = firstLoop.submitBlocking(
+                    WorkClass.BACKUP,
+                    () -> objectStores
+                            .apply(bucket)
+                            .findHead(BucketKeys.INDEX)
+                            .orElseThrow(() -> new SnapshotException("this node cannot see " + bucket + "/"
+                                    + BucketKeys.INDEX + "; give all nodes the same S3 endpoint")));
+            CompletableFuture<?> result = check.copy();
+            var timeout = firstLoop.schedule(
+                    TimeUnit.SECONDS.toNanos(BUCKET_CHECK_TIMEOUT_SECONDS),
+                    () -> result.completeExceptionally(new SnapshotException(
+                            bucket + " has not answered this node for " + BUCKET_CHECK_TIMEOUT_SECONDS + " s")));
+            return result.whenComplete((_, _) -> timeout.cancel());
+        });
     }
 }

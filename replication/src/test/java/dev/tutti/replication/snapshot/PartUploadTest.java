@@ -92,6 +92,16 @@ final class PartUploadTest {
     }
 
     @Test
+    void replacesObjectWhoseContentTheServerCannotRead() throws IOException {
+        store.write(KEY, content);
+        store.makeUnreadable(KEY);
+
+        assertThat(runUpload(null)).isEqualTo(content.length);
+
+        assertStoredFileIsIntact();
+    }
+
+    @Test
     void doesNotTakeAFailedReadForDamage() throws IOException {
         store.write(KEY, content);
         store.setInterceptor((_, _) -> {

@@ -153,6 +153,8 @@ final class AdminRoutes {
                 createLoggedRoute(
                         AdminEndpoint.CAPTURE_SNAPSHOT,
                         request -> snapshots.get().capture(request)),
+                createCommand(
+                        AdminEndpoint.RELEASE_PARTS, request -> snapshots.get().releaseParts(request)),
                 HttpRoute.ofEndpoint(
                         AdminEndpoint.COPY_SNAPSHOT, request -> snapshots.get().copy(request)),
                 HttpRoute.ofEndpoint(

@@ -17,6 +17,7 @@ import dev.tutti.replication.snapshot.SnapshotProtocol.PartImportRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Plan;
 import dev.tutti.replication.snapshot.SnapshotProtocol.PlanRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.ProgressRequest;
+import dev.tutti.replication.snapshot.SnapshotProtocol.ReleaseRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.RestoreProgress;
 import dev.tutti.replication.snapshot.SnapshotProtocol.RestoreRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Source;
@@ -153,6 +154,8 @@ public record AdminEndpoint<Q, R>(String path, boolean isCommand, Class<Q> reque
             new AdminEndpoint<>("/api/snapshot/release-batches", true, RetentionRequest.class, Empty.class);
     public static final AdminEndpoint<CaptureRequest, Capture> CAPTURE_SNAPSHOT =
             new AdminEndpoint<>("/api/snapshot/capture", true, CaptureRequest.class, Capture.class);
+    public static final AdminEndpoint<ReleaseRequest, Empty> RELEASE_PARTS =
+            new AdminEndpoint<>("/api/snapshot/release-parts", true, ReleaseRequest.class, Empty.class);
     public static final AdminEndpoint<CopyRequest, CopyProgress> COPY_SNAPSHOT =
             new AdminEndpoint<>("/api/snapshot/copy", true, CopyRequest.class, CopyProgress.class);
     public static final AdminEndpoint<UploadRequest, UploadProgress> UPLOAD_SNAPSHOT =

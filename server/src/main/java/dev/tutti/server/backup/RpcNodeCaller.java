@@ -54,6 +54,9 @@ final class RpcNodeCaller implements NodeCaller {
                 AdminEndpoint.RELEASE_BATCHES,
                 request -> batches.releaseBatches(request).thenApply(_ -> new AdminEndpoint.Empty()));
         addHandler(AdminEndpoint.CAPTURE_SNAPSHOT, snapshots::capture);
+        addHandler(
+                AdminEndpoint.RELEASE_PARTS,
+                request -> snapshots.releaseParts(request).thenApply(_ -> new AdminEndpoint.Empty()));
         addHandler(AdminEndpoint.UPLOAD_SNAPSHOT, snapshots::upload);
         controlLoop.execute(() -> {
             rpc.register(CALL, (_, call) -> answerCall(call));

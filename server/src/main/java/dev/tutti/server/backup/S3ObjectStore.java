@@ -31,6 +31,7 @@ import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
@@ -73,6 +74,8 @@ public final class S3ObjectStore implements ObjectStore {
                 // Content-MD5 protects each upload. Many servers lack the SDK's newer checksums and their encoding.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+                // Such servers require Content-MD5 for a deletion too, which the SDK no longer sends by itself.
+                .addPlugin(LegacyMd5Plugin.create())
                 .serviceConfiguration(service -> service.chunkedEncodingEnabled(false))
                 .overrideConfiguration(overrides -> overrides
                         .apiCallAttemptTimeout(ATTEMPT_TIMEOUT)

@@ -13,12 +13,14 @@ import dev.tutti.replication.snapshot.SnapshotProtocol.KeyspaceRanges;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Part;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Plan;
 import dev.tutti.replication.snapshot.SnapshotProtocol.PlanRequest;
+import dev.tutti.replication.snapshot.SnapshotProtocol.ReleaseRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Table;
 import dev.tutti.server.api.AdminEndpoint;
 import dev.tutti.server.api.AdminException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -70,7 +72,17 @@ public final class SnapshotRun {
     /** Is for a capture that rewrites files, and is below the expiry of its links. */
     private static final Duration FILTERED_CAPTURE_TIMEOUT = Duration.ofMinutes(45);
 
+    private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(5);
+
+    /** The other coordinators are asked in random order, so these are in several racks. */
+    private static final int MAX_ASKED_COORDINATOR_COUNT = 8;
+
+    /** The first one has answered last. */
     private final List<String> coordinators;
+
+    /** The parts that this run has captured and not copied, whose nodes keep links to their files. */
+    private final Set<Part> linkedParts = ConcurrentHashMap.newKeySet();
+
     private final NodeCaller nodes;
     private final SnapshotTarget target;
     private final Listener listener;
@@ -91,7 +103,8 @@ public final class SnapshotRun {
             SnapshotTarget target,
             SnapshotManifest manifest,
             Listener listener) {
-        this.coordinators = coordinators;
+        this.coordinators = new ArrayList<>(coordinators);
+        Collections.shuffle(this.coordinators.subList(1, coordinators.size()));
         this.nodes = nodes;
         this.target = target;
         this.manifest = manifest;
@@ -107,10 +120,12 @@ public final class SnapshotRun {
             saveSnapshot();
         } catch (IOException | RuntimeException e) {
             if (!target.isResumable()) {
+                releaseParts();
                 releaseBatches();
             }
             throw e;
         }
+        releaseParts();
         releaseBatches();
         return manifest;
     }
@@ -220,6 +235,23 @@ public final class SnapshotRun {
         return pages;
     }
 
+    /** A node that does not answer, or runs an earlier release, deletes its links when they expire. */
+    private void releaseParts() {
+        try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            linkedParts.stream()
+                    .collect(Collectors.groupingBy(Part::address, Collectors.mapping(Part::name, Collectors.toList())))
+                    .forEach((address, names) -> executor.execute(() -> {
+                        try {
+                            var _ = nodes.call(
+                                    address, AdminEndpoint.RELEASE_PARTS, new ReleaseRequest(names), RELEASE_TIMEOUT);
+                        } catch (AdminException e) {
+                            LOGGER.info(
+                                    "{} may keep the files of uncopied parts for an hour: {}", address, e.getMessage());
+                        }
+                    }));
+        }
+    }
+
     private void releaseBatches() {
         if (manifest.batches() == null) {
             return;
@@ -238,6 +270,7 @@ public final class SnapshotRun {
         Plan plan = createPlan(manifest.listMissingRanges());
         List<Part> captured =
                 callAll(plan.assignments(), Assignment::address, assignment -> captureRanges(assignment, plan.epoch()));
+        linkedParts.addAll(captured);
         recordParts(Stream.concat(manifest.parts().stream(), captured.stream()).toList());
         if (!captured.isEmpty()) {
             listener.reportCapture(captured, Duration.ofNanos(System.nanoTime() - startNanos));
@@ -280,17 +313,27 @@ public final class SnapshotRun {
         return callAnyNode(AdminEndpoint.PLAN_SNAPSHOT, request);
     }
 
-    /** Asks a second coordinator too, since the first may be the node that failed. */
+    /** Asks further coordinators, since the first may have failed together with its rack. */
     private <Q extends Record, R> R callAnyNode(AdminEndpoint<Q, R> endpoint, Q request) {
-        try {
-            return nodes.call(coordinators.getFirst(), endpoint, request, CALL_TIMEOUT);
-        } catch (AdminException e) {
-            String address = coordinators.stream()
-                    .skip(1)
-                    .filter(candidate -> !failureCountsByAddress.containsKey(candidate))
-                    .findFirst()
-                    .orElseThrow(() -> new SnapshotException(e.getMessage() + ". Repeat the command to continue", e));
-            return nodes.call(address, endpoint, request, CALL_TIMEOUT);
+        List<String> addresses = Stream.concat(
+                        Stream.of(coordinators.getFirst()),
+                        coordinators.stream().skip(1).filter(address -> !failureCountsByAddress.containsKey(address)))
+                .limit(MAX_ASKED_COORDINATOR_COUNT)
+                .toList();
+        long deadlineNanos = System.nanoTime() + 2 * CALL_TIMEOUT.toNanos();
+        for (int index = 0; ; index++) {
+            try {
+                R response = nodes.call(addresses.get(index), endpoint, request, CALL_TIMEOUT);
+                Collections.swap(coordinators, 0, coordinators.indexOf(addresses.get(index)));
+                return response;
+            } catch (AdminException e) {
+                if (addresses.size() == 1) {
+                    throw new SnapshotException(e.getMessage() + ". Repeat the command to continue", e);
+                }
+                if (index + 1 == addresses.size() || System.nanoTime() - deadlineNanos > 0) {
+                    throw e;
+                }
+            }
         }
     }
 
@@ -304,6 +347,7 @@ public final class SnapshotRun {
                     listener.advanceCopy(bytes);
                 });
         verifiedPartNames.add(saved.name());
+        linkedParts.remove(part);
         listener.advanceCopy(Math.max(0, part.sizeBytes() - partBytes.get()));
         return saved;
     }

@@ -122,11 +122,12 @@ public sealed class DiskFileSystem implements FileSystem permits ScratchFileSyst
 
     @Override
     public boolean exists(Path file) throws IOException {
-        boolean exists = Files.exists(file);
-        if (!exists && !Files.notExists(file) && !Files.exists(file)) {
-            throw new IOException("cannot determine whether " + file + " exists");
+        try {
+            file.getFileSystem().provider().checkAccess(file);
+            return true;
+        } catch (NoSuchFileException _) {
+            return false;
         }
-        return exists;
     }
 
     @Override

@@ -11,6 +11,7 @@ import dev.tutti.replication.snapshot.SnapshotBatches.ExportedPage;
 import dev.tutti.replication.snapshot.SnapshotBatches.Retention;
 import dev.tutti.replication.snapshot.SnapshotBatches.RetentionRequest;
 import dev.tutti.replication.snapshot.SnapshotDirectory;
+import dev.tutti.replication.snapshot.SnapshotException;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Assignment;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Capture;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CaptureRequest;
@@ -20,6 +21,7 @@ import dev.tutti.replication.snapshot.SnapshotProtocol.Keyspace;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Part;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Plan;
 import dev.tutti.replication.snapshot.SnapshotProtocol.PlanRequest;
+import dev.tutti.replication.snapshot.SnapshotProtocol.ReleaseRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Source;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Table;
 import dev.tutti.server.api.AdminEndpoint;
@@ -30,6 +32,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -91,6 +94,48 @@ class SnapshotRunTest {
 
         assertThat(saved.source().catalog().tables()).hasSize(expectedTableCount);
         assertThat(capturedTables.getLast()).hasSize(expectedTableCount);
+    }
+
+    @Test
+    void asksFurtherCoordinatorsAndReleasesThePartsOfAFailedSnapshot() {
+        var keyspaces = List.of(new Keyspace("music", new Replication(Replication.Strategy.values()[0], 1), List.of()));
+        var source =
+                new Source("cluster", 1, new Catalog(List.of(createTable(1, "music")), keyspaces, List.of()), true);
+        var releasedNames = new CopyOnWriteArrayList<String>();
+        var nodes = new NodeCaller() {
+            @Override
+            @SuppressWarnings("unchecked")
+            public <Q extends Record, R> R call(
+                    String address, AdminEndpoint<Q, R> endpoint, Q request, Duration timeout) {
+                if (!address.equals("live")) {
+                    throw new AdminException(address + " is down");
+                }
+                return (R)
+                        switch (request) {
+                            case RetentionRequest _ ->
+                                endpoint.equals(AdminEndpoint.RETAIN_BATCHES)
+                                        ? new Retention(1)
+                                        : new AdminEndpoint.Empty();
+                            case PlanRequest plan ->
+                                new Plan(
+                                        new ConfirmedEpoch(1, address),
+                                        List.of(new Assignment(address, plan.ranges())));
+                            case CaptureRequest capture ->
+                                new Capture(List.of(new Part("part", address, capture.ranges(), List.of(), 0)));
+                            case ReleaseRequest release -> {
+                                releasedNames.addAll(release.partNames());
+                                yield new AdminEndpoint.Empty();
+                            }
+                            default -> throw new SnapshotException("the export failed");
+                        };
+            }
+        };
+        SnapshotManifest empty = SnapshotManifest.createEmpty(Instant.EPOCH, List.of(), false, source);
+        var run = new SnapshotRun(
+                List.of("first", "second", "third", "live"), nodes, new EmptyTarget(false), empty, _ -> {});
+
+        assertThatThrownBy(run::execute).hasMessage("the export failed");
+        assertThat(releasedNames).containsExactly("part");
     }
 
     private static Table createTable(int id, String keyspace) {

@@ -6,11 +6,13 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,7 @@ public final class SimulatedObjectStore implements ObjectStore {
     private final NavigableMap<String, ObjectContent> objects = new TreeMap<>();
     private final Map<String, Upload> uploadsById = new HashMap<>();
     private volatile Interceptor interceptor = (_, _) -> {};
+    private final Set<String> unreadableTags = new HashSet<>();
     private long lastId;
     private long readBytes;
 
@@ -42,6 +45,11 @@ public final class SimulatedObjectStore implements ObjectStore {
     public synchronized void flipBit(String key, double relativeOffset) {
         byte[] content = Objects.requireNonNull(objects.get(key)).bytes();
         content[(int) (relativeOffset * (content.length - 1))] ^= 1;
+    }
+
+    /** Fails each read of a range of the object until it is replaced. */
+    public synchronized void makeUnreadable(String key) {
+        unreadableTags.add(Objects.requireNonNull(objects.get(key)).entityTag());
     }
 
     public synchronized List<String> getKeys() {
@@ -91,6 +99,9 @@ public final class SimulatedObjectStore implements ObjectStore {
             ObjectContent object = objects.get(key);
             if (object == null || offset + length > object.bytes().length) {
                 throw new EOFException(key + " lacks " + length + " bytes at offset=" + offset);
+            }
+            if (unreadableTags.contains(object.entityTag())) {
+                throw new IOException("internal error of the server");
             }
             readBytes += length;
             return Arrays.copyOfRange(object.bytes(), (int) offset, (int) offset + length);

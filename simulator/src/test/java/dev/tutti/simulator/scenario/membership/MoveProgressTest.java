@@ -42,7 +42,7 @@ class MoveProgressTest {
         var scenario = new Scenario(1, 3, 3);
         SimulatedNode receiver = scenario.getNode(0);
         scenario.pauseRepair();
-        for (int firstRow = 0; firstRow < 2_000; firstRow += 50) {
+        for (int firstRow = 0; firstRow < 400; firstRow += 50) {
             Atom[] atoms = IntStream.range(firstRow, firstRow + 50)
                     .mapToObj(row -> scenario.createValue(row, 1))
                     .toArray(Atom[]::new);
@@ -66,8 +66,10 @@ class MoveProgressTest {
                     receiver.getDataNode().getShard(0).convergence().getStatus().catchUps());
         }
 
-        assertThat(catchUps).hasSizeGreaterThan(20);
-        assertThat(catchUps.subList(10, catchUps.size())).allMatch(catchUp -> catchUp.idleSeconds() < 3);
+        assertThat(catchUps)
+                .hasSizeGreaterThan(10)
+                .allMatch(catchUp -> catchUp.idleSeconds() < 2)
+                .anyMatch(catchUp -> catchUp.completedRangeCount() == 0 && catchUp.receivedBytes() > 0);
     }
 
     private static List<Move> listMoves(Scenario scenario) {

@@ -17,6 +17,7 @@ import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.simulator.statement.CqlResponse;
 import dev.tutti.simulator.statement.FrontEnds;
 import dev.tutti.simulator.statement.SmallReadService;
+import dev.tutti.testkit.junit.ExpectedFailure;
 import dev.tutti.testkit.simulation.SimulatedNetwork.Message;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -172,6 +173,14 @@ class LargeResponseTest {
             execute(otherNode, ALL, "UPDATE music.large SET v = " + index + " WHERE k = 1 AND c = 0");
             scenario.simulation.runFor(Duration.ofMillis(100));
         });
+
+        assertThat(count).containsExactly(ROW_COUNT);
+    }
+
+    @Test
+    @ExpectedFailure("grace period")
+    void countsUnchangedPartitionForLongerThanTheGracePeriod() {
+        List<Integer> count = select(otherNode, ALL, COUNT, _ -> scenario.simulation.runFor(Duration.ofSeconds(2)));
 
         assertThat(count).containsExactly(ROW_COUNT);
     }

@@ -13,6 +13,7 @@ import dev.tutti.replication.snapshot.BucketKeys;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Capture;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Part;
 import dev.tutti.replication.snapshot.SnapshotProtocol.PlanRequest;
+import dev.tutti.replication.snapshot.SnapshotProtocol.ReleaseRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.RestoreProgress;
 import dev.tutti.replication.snapshot.SnapshotProtocol.RestoreTarget;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Table;
@@ -56,6 +57,20 @@ class SnapshotCaptureTest {
         scenario.resumeRepair();
 
         assertThat(copyAndRestore(scenario.simulation.await(capture))).containsExactly(3);
+    }
+
+    @Test
+    void deletesLinksOfReleasedPartsOnly() {
+        Capture capture = scenario.simulation.await(driver.startCapture());
+        String name = capture.parts().getFirst().name();
+        var request = new ReleaseRequest(List.of(name, "..", "absent"));
+
+        List<String> deletedNames =
+                scenario.simulation.await(saver.call(node -> node.getSnapshots().releaseParts(request)));
+
+        assertThat(deletedNames).containsExactly(name);
+        assertThat(saver.getMachine().getDisk().listFiles())
+                .noneMatch(file -> file.toString().contains(name));
     }
 
     @Test
