@@ -253,6 +253,7 @@
 - [Reads of a small column failed while the row's large set was being replaced](bugs/cql/read-failure-large-set.md)
 - [Removed collection elements blocked all conditional writes to a small row](bugs/cql/removed-elements-block-conditions.md)
 - [A repeated list replacement doubled the list](bugs/cql/repeated-list-replacement.md)
+- [A response that takes longer than the grace period fails in every pass](bugs/cql/response-outlasts-grace-period.md)
 - [A live row was missing from count(*), DISTINCT and narrow SELECTs](bugs/cql/row-missing-exact-clustering.md)
 - [Steady expiries starved a partition's conditional statements](bugs/cql/steady-expiry-starves-conditions.md)
 - [`requests.timeout` applied per attempt](bugs/cql/timeout-per-attempt.md)
@@ -524,6 +525,7 @@
 - [Only the expiry of a node's own certificate was checked](bugs/security/chain-expiry-unchecked.md)
 - [A client certificate could join the cluster](bugs/security/client-certificate-joins.md)
 - [A waiting node did not reread its credentials](bugs/security/credentials-not-reloaded.md)
+- [A departed node's key still opens internode connections](bugs/security/departed-key-opens-connections.md)
 - [A connection got READY and was then closed](bugs/security/evicted-after-login.md)
 - [`tutti init` created a second CA](bugs/security/init-creates-second-ca.md)
 - [`tutti init` overwrote the key of the CA](bugs/security/init-overwrites-ca-key.md)
@@ -541,6 +543,7 @@
 
 - [Three faults in a snapshot's export of logged batches](bugs/snapshots/batch-export.md)
 - [A snapshot to a directory failed unless the command ran as the nodes' user](bugs/snapshots/directory-excludes-nodes.md)
+- [A failed snapshot kept its links, and four other faults around buckets](bugs/snapshots/failed-snapshot-keeps-links.md)
 - [A disk that hung during an upload stopped all backups](bugs/snapshots/hung-disk-stalls-schedule.md)
 - [Rows of a restore arrived after a TRUNCATE](bugs/snapshots/restore-after-truncate.md)
 - [Four ordinary cases blocked a snapshot or a restore for good](bugs/snapshots/restore-cannot-be-repeated.md)
@@ -635,5 +638,7 @@
 - [The shell printed values under the names of other columns](bugs/tools/shell-stale-headers.md)
 - [Commands exited with 0 when their output was lost](bugs/tools/shell-write-error.md)
 - [A line that `SKIPROWS` skipped selected the dialect](bugs/tools/skipped-line-selects-dialect.md)
+- [The status misreported catch-ups, moves, sizes and slow requests](bugs/tools/status-misleads.md)
+- [`COPY FROM` refused a user-defined type named `empty`](bugs/tools/type-named-empty.md)
 - [`verify` reported differences when ranges moved during it](bugs/tools/verify-false-differences-during-move.md)
 - [`tutti verify` reported a dropped column as a difference](bugs/tools/verify-reports-dropped-column.md)

@@ -19,4 +19,6 @@ Each read in flight then took such a turn in every iteration.
 
 **What remains.** A role that can store a row of 1 MiB can still make one step process 224 MiB of copies, or 33 MiB of JSON text.
 
+**Floods of `PREPARE`** needed no change. Beside 100 connections that pipelined texts of 4,000 characters, another role's slowest write took 0.1 s. Evictions from the shared statement cache were not examined.
+
 **Tests.** `StatementCostTest.refusesJsonTextThatFarExceedsItsInput`, `refusesRowWhoseWorkFarExceedsItsInput` and `yieldsLoopBetweenExpensiveRowsAndPartitions`.

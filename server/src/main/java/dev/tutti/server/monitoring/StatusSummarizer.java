@@ -130,24 +130,30 @@ final class StatusSummarizer {
 
     /** A sum over nodes would fall whenever one of them finished before another. */
     private static List<Transfer> listCatchUps(List<MemberStatus> members) {
-        long minUptimeSeconds = getReports(members).stream()
-                .mapToLong(NodeReport::uptimeSeconds)
-                .min()
-                .orElse(0);
+        Map<String, Long> minUptimesByRack = members.stream()
+                .filter(MemberStatus::isUp)
+                .collect(Collectors.toMap(
+                        MemberStatus::rack,
+                        // A node does not report until it has started.
+                        member -> member.report() == null ? 0 : member.report().uptimeSeconds(),
+                        Math::min));
         return members.stream()
                 .flatMap(member -> Stream.ofNullable(member.report())
-                        .flatMap(report -> report.catchUps().stream()
-                                .filter(catchUp ->
-                                        catchUp.receivedBytes() > 0 || !hasOutlastedRestart(report, minUptimeSeconds)))
+                        .filter(report -> !hasOutlastedOtherRacks(member.rack(), report, minUptimesByRack))
+                        .flatMap(report -> report.catchUps().stream())
                         .map(catchUp -> catchUp.withAddress(member.address())))
                 .sorted(Comparator.comparingInt(Transfer::countRemainingRanges).reversed())
                 .toList();
     }
 
     /** A node lags behind all its peers also if they were the ones away. It then compares with them, but has missed nothing. */
-    private static boolean hasOutlastedRestart(NodeReport report, long minUptimeSeconds) {
+    private static boolean hasOutlastedOtherRacks(String rack, NodeReport report, Map<String, Long> minUptimesByRack) {
         long lagSeconds = report.repairLagMillis() / 1_000;
-        return minUptimeSeconds < lagSeconds && lagSeconds < report.uptimeSeconds();
+        return lagSeconds < report.uptimeSeconds()
+                && minUptimesByRack.entrySet().stream()
+                                .filter(entry -> !entry.getKey().equals(rack) && entry.getValue() < lagSeconds)
+                                .count()
+                        >= 2;
     }
 
     /** A receiver that is absent reports nothing, so its part of a move comes from the metadata and its last report. */

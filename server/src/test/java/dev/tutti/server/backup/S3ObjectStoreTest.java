@@ -25,7 +25,7 @@ class S3ObjectStoreTest {
     @Test
     void sendsContentMd5WithADeletion() throws IOException {
         var hashMatches = new CopyOnWriteArrayList<Boolean>();
-        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
         server.createContext("/", exchange -> {
             String expectedHash = Md5Utils.md5AsBase64(exchange.getRequestBody().readAllBytes());
             hashMatches.add(expectedHash.equals(exchange.getRequestHeaders().getFirst("Content-MD5")));

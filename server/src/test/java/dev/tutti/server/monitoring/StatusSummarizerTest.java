@@ -236,16 +236,15 @@ class StatusSummarizerTest {
     }
 
     @Test
-    void omitsCatchUpOfRackThatOutlastedTheOthersUnlessItReceivesRows() {
+    void omitsCatchUpOfRackThatOutlastedTwoOthers() {
         NodeReport restarted = TestReports.createCatchUpReport(0, 25_000, 3);
-        NodeReport survivor = TestReports.createCatchUpReport(0, 25_000, 3_600);
-        NodeReport receiver = TestReports.createCatchUpReport(1, 25_000, 3_600);
+        NodeReport survivor = TestReports.createCatchUpReport(1, 25_000, 3_600);
 
         assertThat(summarize(cluster, node -> node.id() % 3 == 0 ? survivor : restarted)
                         .verdict()
                         .headline())
                 .isEqualTo("QUORUM is served. rack2, rack3 are catching up.");
-        assertThat(summarize(cluster, node -> node.id() % 3 == 0 ? receiver : restarted)
+        assertThat(summarize(cluster, node -> node.id() % 3 == 0 ? restarted : survivor)
                         .catchUps())
                 .hasSize(6);
     }
