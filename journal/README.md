@@ -382,13 +382,16 @@
 - [A peer's message that broke an invariant was applied, or stopped the node](bugs/limits/invalid-peer-messages.md)
 - [A large logged batch stayed partial without any fault](bugs/limits/large-batch-never-finished.md)
 - [Large requests delay other clients (partly fixed)](bugs/limits/large-requests-delay-clients.md)
+- [With a rack down, a bounded load of large writes got `WriteFailure`](bugs/limits/large-writes-fail-beside-down-rack.md)
 - [One earlier expensive read put a light client in the expensive class](bugs/limits/light-client-refused-after-one-count.md)
 - [Long keys stopped a node at every start](bugs/limits/long-keys-crash-loop.md)
 - [Slow reads on many connections starved a light client](bugs/limits/many-connections-starve-light-client.md)
 - [Overloaded nodes exceeded their memory limit outside the heap](bugs/limits/native-memory-exceeds-limit.md)
+- [Overload beside a returning replica was reported as `Unavailable`](bugs/limits/overload-reported-as-unavailable.md)
 - [The page cache of system tables retained large paging states](bugs/limits/page-cache-retains-paging-state.md)
 - [Short invalid statements filled the heap for good](bugs/limits/parser-cache-leak.md)
 - [One statement of a role without rights stopped a node](bugs/limits/parser-stack-overflow.md)
+- [A PREPARE behind a backlog was refused, or looked futile](bugs/limits/prepare-refused-behind-backlog.md)
 - [One fast read keeps the window of disk reads small](bugs/limits/read-window-stays-at-minimum.md)
 - [Too many reads in flight collapse the disk](bugs/limits/reads-overfill-device-queue.md)
 - [A long prepared statement was compiled on the loop after each schema change](bugs/limits/recompilation-on-the-loop.md)
@@ -404,6 +407,7 @@
 - [Cached plans took many times the limit of the statement caches](bugs/limits/statement-cache-weight.md)
 - [A bound set of 12 MB exhausted a heap of 1 GiB](bugs/limits/tuple-key-expansion.md)
 - [`verify` and scans over truncated rows had no bound on their steps](bugs/limits/unbounded-skipping.md)
+- [Connections that began expensive reads starved light clients and new drivers](bugs/limits/unclassified-requests-starve-light-client.md)
 - [Healthy clients were reset in place of clients that did not read](bugs/limits/unread-responses.md)
 - [Wide batches bypassed admission](bugs/limits/wide-batches-bypass-admission.md)
 

@@ -31,6 +31,23 @@ For a read or write, measured time now counts only up to 1 µs per character of 
 
 A budget of 0.5 ms for every iteration would queue requests at ordinary saturation, so it is 2 ms until the shard is overloaded. Its timer is set only when half is used.
 
+## Statements that a connection has not run
+
+A connection's history [says nothing until one of its expensive statements has had a turn](../bugs/limits/unclassified-requests-starve-light-client.md). The last two options were built.
+
+| Option | Verdict |
+|---|---|
+| Move a refused connection to a later class | A light client is refused together with the others |
+| Turns among the statements of a class | The expensive ones would still hold the class's slots |
+| The greater of the connection's and the statement's cost | A light client that uses the same statement on small partitions would stay among the expensive ones |
+| The same, unless the statement has been cheap on that connection | The light client's errors fell from 231 to 4, in one stall of 2.9 s soon after the load began |
+| **Also move running statements as soon as one with their shape has proved expensive** | No error, and at most 147 ms, in one run |
+
+**That at first delayed a connection's cheap statements behind its own scans.** `SustainedFaultHeapTest` showed it: fewer writes reached the replicas, whose backlogs filled later.
+An expensive request with two cheaper ones directly behind it now waits in their class.
+
+An id alone would miss simple statements and batches, so the shape also hashes a text's words without its constants, and the size of the body. A shape's cost is the modelled one: measured time would let one pause of the thread class a statement for all connections.
+
 ## Slow replicas
 
 Again only the last was built.
@@ -82,5 +99,5 @@ Steal was 4% before, and 8% and 0% after, so **the cost in throughput and latenc
 - Scans, and the log entry of a logged batch, are not attributed to a replica. Neither is a replica that is slow only for statements forwarded to it.
 - A running statement of several partitions moves only by its last one.
 - A replica's hidden work, such as skipping tombstones, is not in the cost. Such reads share the cheapest class.
-- Connections that were cheap and all turn expensive at once share the light client's class until each has finished one such statement.
+- Connections whose usual statements all turn expensive at once share the light client's class until each has finished one.
 - The simulator charges for messages only, so a read of the local replica takes no time. Random seeds charge nothing.

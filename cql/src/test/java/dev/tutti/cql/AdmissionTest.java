@@ -3,19 +3,28 @@ package dev.tutti.cql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.protocol.internal.Message;
+import com.datastax.oss.protocol.internal.request.Execute;
 import com.datastax.oss.protocol.internal.request.Options;
+import com.datastax.oss.protocol.internal.request.Prepare;
 import com.datastax.oss.protocol.internal.request.Query;
 import com.datastax.oss.protocol.internal.response.Error;
 import com.datastax.oss.protocol.internal.response.Supported;
+import com.datastax.oss.protocol.internal.response.error.Unprepared;
+import com.datastax.oss.protocol.internal.response.result.Prepared;
 import com.datastax.oss.protocol.internal.response.result.Void;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.memory.MemoryPool;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The shard runs 10 writes at once, each for 10 ms, so it serves one per millisecond. */
 class AdmissionTest {
@@ -104,6 +113,60 @@ class AdmissionTest {
 
         assertThat(other.receiveAll()).hasSize(100).hasOnlyElementsOfType(Void.class);
         assertThat(client.receiveAll()).hasSize(20_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1_500, 20_000})
+    void servesPrepareBehindRefusedRequests(int writeCount) {
+        sendWrites(client, writeCount);
+
+        client.send(client.encode(writeCount, new Prepare(INSERT.query)));
+        sendWrites(client, 100);
+
+        assertThat(client.receiveAll())
+                .hasAtLeastOneElementOfType(Error.class)
+                .hasAtLeastOneElementOfType(Prepared.class);
+    }
+
+    /** The results of other statements' PREPAREs alternate with requests that were sent before their own PREPARE. */
+    @Test
+    void reportsNoChangedTypesWhilePrepareWaits() {
+        var busyNode = new TestNode(TestNode.createSettings(1 << 20, 1 << 10, 400, 1 << 20, 1 << 20), 20 << 20);
+        TestClient sender = busyNode.connect();
+        sender.run("CREATE TABLE t (k int PRIMARY KEY)");
+        var wideDelete = new Query(IntStream.range(0, 100)
+                .mapToObj(Integer::toString)
+                .collect(Collectors.joining(",", "DELETE FROM t WHERE k IN (", ")")));
+        Execute unknown = TestClient.createExecute(client.prepare("SELECT k FROM t WHERE k = 2"));
+        busyNode.data.setFixedDelay(Duration.ofMillis(150));
+        for (int index = 0; index < 100; index++) {
+            sender.send(sender.encode(3 * index, wideDelete));
+            sender.send(sender.encode(3 * index + 1, unknown));
+            sender.send(sender.encode(3 * index + 2, new Prepare("SELECT k FROM t WHERE k = " + (index + 3))));
+        }
+
+        busyNode.simulation.runFor(Duration.ofSeconds(5));
+        assertThat(sender.receiveAll())
+                .filteredOn(Error.class::isInstance)
+                .hasSize(100)
+                .hasOnlyElementsOfType(Unprepared.class);
+    }
+
+    /** The requests fit the request pool while they wait, but not together with their mutations. */
+    @Test
+    void startsOnlyAsManyLargeWritesAsHaveMemory() {
+        var smallNode = new TestNode(TestNode.createSettings(1 << 20, 1 << 10, 1_000, 1 << 20, 1 << 20), 20 << 20);
+        TestClient sender = smallNode.connect();
+        sender.run("CREATE TABLE t (k int PRIMARY KEY, v blob)");
+        Execute write = TestClient.createExecute(
+                sender.prepare("UPDATE t SET v = ? WHERE k = 1"), ByteBuffer.allocate(100_000));
+        smallNode.data.setFixedDelay(WRITE_DELAY);
+
+        for (int streamId = 0; streamId < 22; streamId++) {
+            sender.send(sender.encode(streamId, write));
+        }
+
+        assertThat(sender.receiveAll()).hasSize(22).hasOnlyElementsOfType(Void.class);
     }
 
     @Test

@@ -117,8 +117,8 @@ final class StatementRunnerTest {
                 0, 1, node.loop, node.data, node.cluster, CqlSettings.DEFAULTS, node.traces, (_, _, _, _, _, _) -> {});
         var session = new Session(shard, new ResponseWriter(client, new FrameCodec()));
         node.loop.execute(() -> {
-            var context = new StatementContext(session, 1, 0);
-            context.getMemory().reserveBody(BODY_BYTES);
+            var context = new StatementContext(session, 1, 0, 0);
+            context.reserveBody(BODY_BYTES);
             StatementRunner.run(context, attempt -> {
                 attempts.add(attempt);
                 planner.plan(attempt);

@@ -18,6 +18,7 @@ import dev.tutti.cql.driver.DriverProfile;
 import dev.tutti.cql.driver.EventSubscriber;
 import dev.tutti.cql.execution.AdmissionGate;
 import dev.tutti.cql.execution.CqlShard;
+import dev.tutti.cql.execution.RequestShape;
 import dev.tutti.cql.execution.Session;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.ErrorCode;
@@ -49,6 +50,10 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
     private static final int MAX_LOGIN_ATTEMPT_COUNT = 3;
+
+    /** A statement of up to this size is decompressed before its admission, which needs its {@link RequestShape}. */
+    private static final int MAX_EARLY_DECOMPRESSION_BYTES = 4 << 10;
+
     private static final String COMPRESSION_OPTION = "COMPRESSION";
     private static final String CQL_VERSION_OPTION = "CQL_VERSION";
 
@@ -144,37 +149,72 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
             handleRefusal(0, CqlException.protocol("Negative stream id " + streamId), true);
             return;
         }
-        AdmissionGate gate = shard.getAdmissionGate();
-        if (!isReady() || !isStatement(opcode) || gate.mayStart(session)) {
-            dispatchFrame(flags, streamId, opcode, frameBody, 0);
-        } else if (gate.tryReserve(session, channel, streamId, frameBody.remaining())) {
-            byte[] body = frameBody.readBytes(frameBody.remaining());
-            gate.enqueue(session, streamId, body.length, new WaitingFrame(this, flags, streamId, opcode, body));
+        if (!isReady() || !isStatement(opcode)) {
+            dispatchFrame(flags, streamId, opcode, 0, frameBody, 0);
+        } else if (FrameCodec.isLargeAndCompressed(flags, frameBody, MAX_EARLY_DECOMPRESSION_BYTES)) {
+            admitStatement(flags, streamId, opcode, frameBody);
+        } else {
+            ByteReader body = decodeBodyOrRefuse(flags, streamId, frameBody);
+            if (body != null) {
+                admitStatement(flags & ~(Frame.COMPRESSED_FLAG | Frame.CUSTOM_PAYLOAD_FLAG), streamId, opcode, body);
+            }
         }
+    }
+
+    private void admitStatement(int flags, int streamId, int opcode, ByteReader frameBody) {
+        AdmissionGate gate = shard.getAdmissionGate();
+        int shape = RequestShape.computeShape(opcode, frameBody, (flags & Frame.COMPRESSED_FLAG) == 0);
+        if (gate.mayStart(session, shape)) {
+            dispatchFrame(flags, streamId, opcode, shape, frameBody, 0);
+        } else if (gate.tryReserve(session, channel, streamId, shape, frameBody.remaining())) {
+            byte[] body = frameBody.readBytes(frameBody.remaining());
+            gate.enqueue(
+                    session,
+                    streamId,
+                    shape,
+                    body.length,
+                    new WaitingFrame(this, flags, streamId, opcode, shape, body));
+        }
+    }
+
+    /** Returns null after answering with an error. */
+    private @Nullable ByteReader decodeBodyOrRefuse(int flags, int streamId, ByteReader frameBody) {
+        CqlSettings settings = shard.getSettings();
+        try {
+            return codec.decodeBody(
+                    flags, frameBody, isReady() ? settings.maxRequestBytes() : settings.maxUnauthenticatedBytes());
+        } catch (MalformedDataException exception) {
+            responses.writeError(streamId, CqlException.malformed(exception));
+        } catch (CqlException error) {
+            responses.writeError(streamId, error);
+        }
+        return null;
     }
 
     private static boolean isStatement(int opcode) {
         return opcode == Frame.EXECUTE || opcode == Frame.QUERY || opcode == Frame.PREPARE || opcode == Frame.BATCH;
     }
 
-    private record WaitingFrame(ClientConnection connection, int flags, int streamId, int opcode, byte[] body)
+    private record WaitingFrame(
+            ClientConnection connection, int flags, int streamId, int opcode, int shape, byte[] body)
             implements LongConsumer {
         @Override
         public void accept(long waitNanos) {
-            connection.dispatchFrame(flags, streamId, opcode, new ByteReader(body), waitNanos);
+            connection.dispatchFrame(flags, streamId, opcode, shape, new ByteReader(body), waitNanos);
         }
     }
 
-    private void dispatchFrame(int flags, int streamId, int opcode, ByteReader frameBody, long waitNanos) {
+    private void dispatchFrame(int flags, int streamId, int opcode, int shape, ByteReader frameBody, long waitNanos) {
+        ByteReader body = decodeBodyOrRefuse(flags, streamId, frameBody);
+        if (body == null) {
+            return;
+        }
         try {
-            CqlSettings settings = shard.getSettings();
-            ByteReader body = codec.decodeBody(
-                    flags, frameBody, isReady() ? settings.maxRequestBytes() : settings.maxUnauthenticatedBytes());
             switch (opcode) {
                 case Frame.EXECUTE, Frame.QUERY, Frame.PREPARE, Frame.BATCH -> {
                     checkState(State.READY, opcode);
                     session.checkLogin();
-                    requireNonNull(statements).handle(flags, streamId, opcode, body, waitNanos);
+                    requireNonNull(statements).handle(flags, streamId, opcode, shape, body, waitNanos);
                 }
                 case Frame.OPTIONS -> responses.writeFrame(streamId, Frame.SUPPORTED, ClientConnection::writeSupported);
                 case Frame.STARTUP -> handleStartup(streamId, Wire.readStringMap(body));

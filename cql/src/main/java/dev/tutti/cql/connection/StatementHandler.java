@@ -55,12 +55,13 @@ final class StatementHandler {
     }
 
     /** Answers the request, now or later, whatever its body holds. It has waited for waitNanos to start. */
-    void handle(int flags, int streamId, int opcode, ByteReader body, long waitNanos) {
-        var context = new StatementContext(session, streamId, waitNanos);
+    void handle(int flags, int streamId, int opcode, int shape, ByteReader body, long waitNanos) {
+        preparedIds.recordWait(waitNanos);
+        var context = new StatementContext(session, streamId, shape, waitNanos);
         Planner planner;
         try {
             boolean isTraced = (flags & Frame.TRACING_FLAG) != 0;
-            context.getMemory().reserveBody(body.remaining() + (isTraced ? TraceRecorder.MAX_BYTES : 0));
+            context.reserveBody(body.remaining() + (isTraced ? TraceRecorder.MAX_BYTES : 0));
             if (isTraced) {
                 context.startTrace(opcode, session.getResponses().getRemoteAddress());
             }

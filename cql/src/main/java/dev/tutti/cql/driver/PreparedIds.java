@@ -29,17 +29,29 @@ public sealed class PreparedIds permits NodeJsPreparedIds {
     /** After a restart, requests in flight and the PREPAREs of other statements briefly look like futile retries. */
     private static final long MIN_FUTILE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** A request that has waited this long to start may be far ahead of the PREPARE that answers an earlier report. */
+    private static final long MIN_BACKLOG_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private final EventLoop loop;
     final StatementCache statements;
     final UnpreparedReports reports;
     final DriverProfile driver;
     private long prepareCount;
+    private long lastBacklogNanos;
 
     PreparedIds(EventLoop loop, StatementCache statements, DriverProfile driver, boolean mayEvictPendingReports) {
         this.loop = loop;
         this.statements = statements;
         this.driver = driver;
         reports = new UnpreparedReports(loop, mayEvictPendingReports);
+        lastBacklogNanos = loop.getClock().getMonotonicNanos();
+    }
+
+    /** Records that a request of the connection starts now, after waiting for waitNanos. */
+    public final void recordWait(long waitNanos) {
+        if (waitNanos >= MIN_BACKLOG_WAIT_NANOS) {
+            lastBacklogNanos = loop.getClock().getMonotonicNanos();
+        }
     }
 
     /** Throws if the result of a PREPARE of statement would make the client encode values by the wrong types. */
@@ -118,7 +130,8 @@ public sealed class PreparedIds permits NodeJsPreparedIds {
         }
         report.prepareCount = prepareCount;
         if (report.futileRetryCount < MAX_FUTILE_RETRY_COUNT
-                || nowNanos - report.firstFutileRetryNanos < MIN_FUTILE_PERIOD_NANOS) {
+                || Math.min(nowNanos - report.firstFutileRetryNanos, nowNanos - lastBacklogNanos)
+                        < MIN_FUTILE_PERIOD_NANOS) {
             return CqlException.unprepared(id.toBytes());
         }
         return createChangedTypesError();

@@ -28,6 +28,9 @@ public final class AdmissionGate {
     /** The timeout while the backlog is small or a burst, and of the few requests of a control connection. */
     private static final long LONG_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    /** A PREPARE outlasts the requests before it. Drivers repeat no statement on this node after its PREPARE has failed. */
+    private static final long PREPARE_TIMEOUT_NANOS = 2 * LONG_TIMEOUT_NANOS;
+
     /** The stock Java driver's limit for a connection, so that a single session is not refused for its own backlog. */
     private static final int MAX_SMALL_BACKLOG_COUNT = 1024;
 
@@ -57,6 +60,9 @@ public final class AdmissionGate {
     /** After its channel has paused, a connection's queue may still grow by this fraction of the target. */
     private static final int READ_AHEAD_DIVISOR = 8;
 
+    /** A PREPARE may wait until the queues hold this many times their target. */
+    private static final int PREPARE_TARGET_FACTOR = 3;
+
     private static final int REQUEST_OVERHEAD_BYTES = 96;
 
     /** The reservation grows in steps of this fraction of the target, since each takes a lock. */
@@ -71,6 +77,7 @@ public final class AdmissionGate {
     private final EventLoop loop;
     private final SlotPool pool;
     private final SlowReplicaPools slowReplicaPools;
+    private final ShapeCosts shapeCosts = new ShapeCosts();
     private final Reservation reservation;
     private final long targetQueuedBytes;
     private final Runnable startTask = this::startRequests;
@@ -88,11 +95,14 @@ public final class AdmissionGate {
 
     AdmissionGate(CqlShard shard, int shardCount) {
         loop = shard.getLoop();
-        pool = new SlotPool(
-                shard, new ConcurrencyLimit(shard.getSettings().maxInFlightRequestsPerShard(), getNowNanos()));
         reservation = loop.getMemory().createReservation(MemoryPool.REQUEST);
         targetQueuedBytes =
                 loop.getMemory().getSharedCapacityBytes(MemoryPool.REQUEST) / POOL_SHARE_DIVISOR / shardCount;
+        pool = new SlotPool(
+                shard,
+                shapeCosts,
+                targetQueuedBytes,
+                new ConcurrencyLimit(shard.getSettings().maxInFlightRequestsPerShard(), getNowNanos()));
         slowReplicaPools = new SlowReplicaPools(shard, this, pool, targetQueuedBytes);
     }
 
@@ -100,14 +110,18 @@ public final class AdmissionGate {
         return pool;
     }
 
+    ShapeCosts getShapeCosts() {
+        return shapeCosts;
+    }
+
     SlowReplicaPools getSlowReplicaPools() {
         return slowReplicaPools;
     }
 
     /** Returns whether a request that session has just received may start. If not, pass it to {@link #enqueue}. */
-    public boolean mayStart(Session session) {
+    public boolean mayStart(Session session, int shape) {
         return hasTimeLeft()
-                && pool.mayStart(session.getAccount())
+                && pool.mayStart(session.getAccount(), shape)
                 && !session.getAccount().isHeld();
     }
 
@@ -141,7 +155,7 @@ public final class AdmissionGate {
      * Answers Overloaded and returns false unless the queue of session has memory for a request of bodyBytes. If that fills
      * the queue, channel may not be read until it has room again.
      */
-    public boolean tryReserve(Session session, ClientChannel channel, int streamId, int bodyBytes) {
+    public boolean tryReserve(Session session, ClientChannel channel, int streamId, int shape, int bodyBytes) {
         if (!pool.hasFreeSlot()) {
             pool.limit.recordWait();
         }
@@ -156,7 +170,10 @@ public final class AdmissionGate {
             pool.burstDetector.recordHiddenBacklog(nowNanos);
         }
         boolean shouldPause = isFull && mayPauseReading();
-        boolean hasRoom = (!isFull || isBacklogSmall(pool) || (shouldPause && hasRoomForReadBytes(session, addedBytes)))
+        boolean hasRoom = (!isFull
+                        || isBacklogSmall(pool)
+                        || (shape == RequestShape.PREPARE && totalBytes <= PREPARE_TARGET_FACTOR * targetQueuedBytes)
+                        || (shouldPause && hasRoomForReadBytes(session, addedBytes)))
                 && (totalBytes <= reservation.getByteCount()
                         || reservation.tryResize(totalBytes + targetQueuedBytes / RESERVATION_STEP_DIVISOR));
         if (!hasRoom) {
@@ -205,17 +222,18 @@ public final class AdmissionGate {
      *
      * @param starter runs the request, and takes the nanoseconds that it has waited
      */
-    public void enqueue(Session session, int streamId, int bodyBytes, LongConsumer starter) {
+    public void enqueue(Session session, int streamId, int shape, int bodyBytes, LongConsumer starter) {
         long nowNanos = getNowNanos();
         if (session.getInFlightCount() == 0 && nowNanos - session.getAccount().lastSuccessNanos > MIN_IDLE_NANOS) {
             session.getCost().discardOutlier();
         }
         session.addInFlightCount(1);
-        pool.enqueue(session.getAccount(), new QueuedFrame(session, streamId, bodyBytes, nowNanos, starter));
+        pool.enqueue(session.getAccount(), new QueuedFrame(session, streamId, shape, bodyBytes, nowNanos, starter));
         scheduleStart();
     }
 
-    private record QueuedFrame(Session session, int streamId, int bodyBytes, long receivedNanos, LongConsumer starter)
+    private record QueuedFrame(
+            Session session, int streamId, int shape, int bodyBytes, long receivedNanos, LongConsumer starter)
             implements WaitingRequest {
         @Override
         public long getQueuedBytes() {
@@ -313,6 +331,9 @@ public final class AdmissionGate {
     }
 
     private long getTimeoutNanos(SlotPool.Account account) {
+        if (account.requests.getFirst().shape() == RequestShape.PREPARE) {
+            return PREPARE_TIMEOUT_NANOS;
+        }
         return account.hasControlRequests() || isBacklogSmall(account.pool) || account.pool.burstDetector.isBurst()
                 ? LONG_TIMEOUT_NANOS
                 : TIMEOUT_NANOS;

@@ -5,7 +5,7 @@ package dev.tutti.cql.execution;
  * mean of the recent ones, with half of the weight on the last. Confined to the shard's loop.
  */
 final class CostEstimate {
-    /** Class 0 has the connections on which no read or write has ended, such as drivers' control connections. */
+    /** Class 0 has the connections on which no read or write has ended, such as drivers' control connections, and each PREPARE. */
     static final int CLASS_COUNT = 5;
 
     /** The class of the cheapest reads and writes. */
@@ -20,6 +20,9 @@ final class CostEstimate {
     /** The cost of a row that a replica reads and the coordinator examines. */
     static final long ROW_NANOS = 500;
 
+    /** The cost of a byte of a description or of a system table. */
+    static final long METADATA_BYTE_NANOS = 20;
+
     /** A statement holds a further slot for each 131 µs of its expected cost. The cheapest class ends there. */
     private static final int SLOT_NANOS_BITS = 17;
 
@@ -32,6 +35,11 @@ final class CostEstimate {
     /** Expensive statements are outliers if this many of the cheapest class came first, until the estimate is reset. */
     private static final int MIN_CHEAP_COUNT_BEFORE_OUTLIER = 16;
 
+    private static final int CHEAP_SHAPE_CAPACITY = 64;
+
+    /** Each {@link RequestShape} that was cheap on this connection. A shape replaces the one that has its index. */
+    private final int[] cheapShapes = new int[CHEAP_SHAPE_CAPACITY];
+
     private long consecutiveCheapCount;
     private boolean hasOutlier;
     private long loopNanos;
@@ -42,16 +50,26 @@ final class CostEstimate {
         return loopNanos + workNanos;
     }
 
-    int getClassIndex() {
-        if (!hasFinishedDataStatement) {
-            return 0;
-        }
-        int bitCount = Long.SIZE - Long.numberOfLeadingZeros(getNanos() >> SLOT_NANOS_BITS);
-        return Math.min(CHEAP_CLASS_INDEX + (bitCount + BITS_PER_CLASS - 1) / BITS_PER_CLASS, CLASS_COUNT - 1);
+    boolean hasFinishedDataStatement() {
+        return hasFinishedDataStatement;
     }
 
-    int getSlotCount() {
-        return computeSlotCount(getNanos());
+    boolean wasCheap(int shape) {
+        return cheapShapes[shape & (CHEAP_SHAPE_CAPACITY - 1)] == shape;
+    }
+
+    void recordCheapShape(int shape) {
+        cheapShapes[shape & (CHEAP_SHAPE_CAPACITY - 1)] = shape;
+    }
+
+    static boolean isCheap(long nanos) {
+        return nanos >> SLOT_NANOS_BITS == 0;
+    }
+
+    /** Returns the class of a read or write that is expected to cost nanos. */
+    static int computeClassIndex(long nanos) {
+        int bitCount = Long.SIZE - Long.numberOfLeadingZeros(nanos >> SLOT_NANOS_BITS);
+        return Math.min(CHEAP_CLASS_INDEX + (bitCount + BITS_PER_CLASS - 1) / BITS_PER_CLASS, CLASS_COUNT - 1);
     }
 
     static int computeSlotCount(long nanos) {
@@ -72,7 +90,7 @@ final class CostEstimate {
     void recordWork(long nanos, boolean isDataStatement) {
         workNanos = (workNanos + nanos) >> 1;
         hasFinishedDataStatement |= isDataStatement;
-        if (nanos >> SLOT_NANOS_BITS > 0) {
+        if (!isCheap(nanos)) {
             hasOutlier |= consecutiveCheapCount >= MIN_CHEAP_COUNT_BEFORE_OUTLIER;
             consecutiveCheapCount = 0;
         } else if (isDataStatement) {

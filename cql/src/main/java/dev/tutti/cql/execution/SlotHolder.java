@@ -15,6 +15,9 @@ abstract class SlotHolder {
     /** Null unless the statement holds slots. */
     SlotPool.@Nullable Account account;
 
+    /** See {@link RequestShape}. */
+    int shape;
+
     int slotCount;
     int classIndex;
 
@@ -36,4 +39,7 @@ abstract class SlotHolder {
 
     @Nullable
     SlotHolder next;
+
+    /** Returns the size of a request that {@link RequestShape#isLarge} once it is reserved, or else 0. */
+    abstract int getLargeBodyBytes();
 }

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The slots of one {@link ConcurrencyLimit}, and the order in which waiting requests get them. Connections are classed by
- * their {@link CostEstimate}. The classes get equal processor time, and the connections of a class take turns. A class with
+ * the cost that {@link ShapeCosts} expects of their next request. The classes get equal processor time, and the connections of a class take turns. A class with
  * less than half of the limit, and a connection with less than an equal share of it, may exceed the limit. Confined to the
  * shard's loop.
  */
@@ -54,7 +55,26 @@ final class SlotPool {
 
         /** Returns whether the requests may be those with which a driver's control connection refreshes its schema. */
         boolean hasControlRequests() {
-            return session.getCost().getClassIndex() == 0 && getRequestCount() <= MAX_CONTROL_REQUEST_COUNT;
+            return getWaitingClassIndex() == 0 && getRequestCount() <= MAX_CONTROL_REQUEST_COUNT;
+        }
+
+        /** Returns the class of the oldest waiting request, or a cheaper one if it delays a series of such requests. */
+        private int getWaitingClassIndex() {
+            int oldestIndex = getClassIndex(requests.getFirst());
+            if (oldestIndex <= CostEstimate.CHEAP_CLASS_INDEX || requests.size() <= MIN_DELAYED_COUNT) {
+                return oldestIndex;
+            }
+            Iterator<WaitingRequest> iterator = requests.iterator();
+            iterator.next();
+            int delayedIndex = CostEstimate.CHEAP_CLASS_INDEX;
+            for (int count = 0; count < MIN_DELAYED_COUNT; count++) {
+                delayedIndex = Math.max(delayedIndex, getClassIndex(iterator.next()));
+            }
+            return Math.min(oldestIndex, delayedIndex);
+        }
+
+        private int getClassIndex(WaitingRequest request) {
+            return pool.shapeCosts.getClassIndex(session.getCost(), request.shape());
         }
 
         boolean isHeld() {
@@ -101,6 +121,9 @@ final class SlotPool {
 
     private static final int MAX_CONTROL_REQUEST_COUNT = 16;
 
+    /** A connection's requests start in order, so one with this many cheaper ones behind it waits in their class. */
+    private static final int MIN_DELAYED_COUNT = 2;
+
     /** This fraction of a connection's stream ids may belong to requests and responses on the network. */
     private static final int IN_TRANSIT_DIVISOR = 64;
 
@@ -114,6 +137,11 @@ final class SlotPool {
     final BurstDetector burstDetector = new BurstDetector();
 
     private final CqlShard shard;
+    private final ShapeCosts shapeCosts;
+
+    /** No large request starts while the running ones have this size. Each holds about twice its size, and fails without that memory. */
+    private final long maxLargeBodyBytes;
+
     private final CostClass[] classes = new CostClass[CostEstimate.CLASS_COUNT];
 
     /** Only for {@link #getAccount}. */
@@ -122,6 +150,7 @@ final class SlotPool {
     private @Nullable SlotHolder newestHolder;
     private int runningCount;
     private int slotCount;
+    private long largeBodyBytes;
     private int queuedCount;
     private long queuedBytes;
     private int busyAccountCount;
@@ -133,7 +162,9 @@ final class SlotPool {
     /** The classes that could start nothing since {@link #beginTurns}. */
     private int blockedClassMask;
 
-    SlotPool(CqlShard shard, ConcurrencyLimit limit) {
+    SlotPool(CqlShard shard, ShapeCosts shapeCosts, long maxLargeBodyBytes, ConcurrencyLimit limit) {
+        this.maxLargeBodyBytes = maxLargeBodyBytes;
+        this.shapeCosts = shapeCosts;
         this.shard = shard;
         this.limit = limit;
         Arrays.setAll(classes, CostClass::new);
@@ -171,15 +202,26 @@ final class SlotPool {
     }
 
     /** Returns whether a new request of account may start ahead of those that wait. */
-    boolean mayStart(Account account) {
-        CostClass costClass = classes[account.session.getCost().getClassIndex()];
+    boolean mayStart(Account account, int shape) {
+        if (!hasMemoryFor(shape)) {
+            return false;
+        }
+        CostClass costClass = classes[shapeCosts.getClassIndex(account.session.getCost(), shape)];
         if (queuedCount == 0 && hasSlot(costClass)) {
             return true;
         }
         return account.requests.isEmpty()
                 && (hasSlot(costClass)
                         ? costClass.turns.isEmpty() && isBelowClassShare(costClass)
-                        : isBelowEqualShare(account, costClass));
+                        : isBelowEqualShare(account, shape, costClass));
+    }
+
+    private boolean hasMemoryFor(int shape) {
+        return largeBodyBytes < maxLargeBodyBytes || !RequestShape.isLarge(shape);
+    }
+
+    void addLargeBodyBytes(int byteCount) {
+        largeBodyBytes += byteCount;
     }
 
     private boolean hasSlot(CostClass costClass) {
@@ -195,9 +237,9 @@ final class SlotPool {
     }
 
     /** The bound on the total leaves out the reads that wait for memory, or clients that do not read could exhaust it. */
-    private boolean isBelowEqualShare(Account account, CostClass costClass) {
+    private boolean isBelowEqualShare(Account account, int shape, CostClass costClass) {
         int accountCount = busyAccountCount + (account.getRequestCount() == 0 ? 1 : 0);
-        return ((long) account.slotCount + account.session.getCost().getSlotCount()) * accountCount
+        return ((long) account.slotCount + shapeCosts.getSlotCount(account.session.getCost(), shape)) * accountCount
                         <= getLimit(costClass)
                 && runningCount - shard.getWaitingCount() < limit.getMaxCount() + limit.getCount();
     }
@@ -205,9 +247,9 @@ final class SlotPool {
     /** Gives holder at least the slots that its connection's statements are expected to need. */
     void grantSlots(Account account, SlotHolder holder, long nowNanos) {
         CostEstimate cost = account.session.getCost();
-        int count = Math.max(holder.slotCount, limitCostSlots(cost.getSlotCount()));
+        int count = Math.max(holder.slotCount, limitCostSlots(shapeCosts.getSlotCount(cost, holder.shape)));
         holder.account = account;
-        holder.classIndex = cost.getClassIndex();
+        holder.classIndex = shapeCosts.getClassIndex(cost, holder.shape);
         holder.grantNanos = nowNanos;
         holder.slotCount = 0;
         holder.previous = newestHolder;
@@ -218,8 +260,34 @@ final class SlotPool {
         busyAccountCount += account.getRequestCount() == 0 ? 1 : 0;
         account.runningCount++;
         runningCount++;
+        addLargeBodyBytes(holder.getLargeBodyBytes());
         addSlots(account, holder, count);
-        classes[holder.classIndex].usedNanos += cost.getNanos();
+        classes[holder.classIndex].usedNanos += shapeCosts.getNanos(cost, holder.shape);
+    }
+
+    /**
+     * Moves a running statement that has cost nanos so far to the class of that cost. Those with its shape follow, since many
+     * can start before the first shows its cost, and would hold the slots of cheap statements for seconds.
+     */
+    void raiseClass(SlotHolder holder, long nanos) {
+        if (tryMoveUp(holder, CostEstimate.computeClassIndex(nanos)) && shapeCosts.tryRaiseClass(holder.shape, nanos)) {
+            for (SlotHolder other = newestHolder; other != null; other = other.previous) {
+                if (other.shape == holder.shape) {
+                    CostEstimate cost = requireNonNull(other.account).session.getCost();
+                    var _ = tryMoveUp(other, shapeCosts.getClassIndex(cost, other.shape));
+                }
+            }
+        }
+    }
+
+    private boolean tryMoveUp(SlotHolder holder, int classIndex) {
+        if (classIndex <= holder.classIndex) {
+            return false;
+        }
+        classes[holder.classIndex].slotCount -= holder.slotCount;
+        classes[classIndex].slotCount += holder.slotCount;
+        holder.classIndex = classIndex;
+        return true;
     }
 
     /** Returns the slots of a statement whose expected cost amounts to count. */
@@ -268,6 +336,7 @@ final class SlotPool {
         holder.account = null;
         account.runningCount--;
         runningCount--;
+        addLargeBodyBytes(-holder.getLargeBodyBytes());
         forgetIfIdle(account);
     }
 
@@ -333,7 +402,7 @@ final class SlotPool {
     /** Puts account last in its class, unless it is in one or has no waiting request. */
     void awaitTurn(Account account) {
         if (!account.isAwaitingTurn && !account.requests.isEmpty()) {
-            CostClass costClass = classes[account.session.getCost().getClassIndex()];
+            CostClass costClass = classes[account.getWaitingClassIndex()];
             if (costClass.turns.isEmpty()) {
                 costClass.usedNanos = Math.clamp(costClass.usedNanos, virtualNanos, virtualNanos + MAX_LEAD_NANOS);
             }
@@ -388,7 +457,10 @@ final class SlotPool {
         for (int count = costClass.turns.size(); count > 0; count--) {
             Account account = costClass.turns.remove();
             if (account.session.isClosed()
-                    || ((hasSlot || isBelowEqualShare(account, costClass))
+                    || ((hasSlot
+                                    || isBelowEqualShare(
+                                            account, account.requests.getFirst().shape(), costClass))
+                            && hasMemoryFor(account.requests.getFirst().shape())
                             && account.acceptsResponses()
                             && !account.isHeld())) {
                 leaveTurns(account);
@@ -417,7 +489,7 @@ final class SlotPool {
                 nowNanos);
     }
 
-    /** Refuses each account's oldest request for as long as isExpired holds. */
+    /** Refuses each account's oldest request for as long as isExpired holds, and moves the accounts whose class has changed. */
     void refuseRequests(Predicate<Account> isExpired, long nowNanos) {
         for (CostClass costClass : classes) {
             for (int count = costClass.turns.size(); count > 0; count--) {
@@ -426,8 +498,9 @@ final class SlotPool {
                     WaitingRequest request = removeOldest(account);
                     request.refuse(nowNanos - request.receivedNanos());
                 }
-                if (account.requests.isEmpty()) {
+                if (account.requests.isEmpty() || classes[account.getWaitingClassIndex()] != costClass) {
                     leaveTurns(account);
+                    awaitTurn(account);
                 } else {
                     costClass.turns.add(account);
                 }

@@ -91,7 +91,10 @@ final class SlowReplicaPools {
         SlotPool pool = poolsBySetId.get(setId);
         if (pool == null && poolsBySetId.size() < MAX_POOL_COUNT) {
             pool = new SlotPool(
-                    shard, ConcurrencyLimit.createWithoutBursts(sharedPool.limit.getMaxCount(), getNowNanos()));
+                    shard,
+                    gate.getShapeCosts(),
+                    targetQueuedBytes,
+                    ConcurrencyLimit.createWithoutBursts(sharedPool.limit.getMaxCount(), getNowNanos()));
             poolsBySetId.put(setId, pool);
             updateMinCounts();
             scheduleCleanup(setId, pool);
@@ -126,7 +129,7 @@ final class SlowReplicaPools {
         sharedPool.releaseSlots(statement);
         SlotPool.Account account = pool.getAccount(statement.getSession());
         CompletableFuture<Void> turn = null;
-        if (pool.mayStart(account)) {
+        if (pool.mayStart(account, statement.shape)) {
             pool.grantSlots(account, statement, nowNanos);
         } else {
             turn = new CompletableFuture<>();
@@ -184,6 +187,11 @@ final class SlowReplicaPools {
         @Override
         public long getQueuedBytes() {
             return (long) statement.getMemory().getBodyBytes() + STATEMENT_OVERHEAD_BYTES;
+        }
+
+        @Override
+        public int shape() {
+            return statement.shape;
         }
 
         @Override

@@ -61,14 +61,26 @@ public final class StatementContext extends SlotHolder {
     private @Nullable ClientAttempt clientAttempt;
 
     /** @param waitNanos the time that the request has spent at the {@link AdmissionGate} */
-    public StatementContext(Session session, int streamId, long waitNanos) {
+    public StatementContext(Session session, int streamId, int shape, long waitNanos) {
         this.session = session;
         this.streamId = streamId;
+        this.shape = shape;
         startNanos = session.getShard().getLoop().getClock().getMonotonicNanos();
         arrivalNanos = startNanos - waitNanos;
         memory = new StatementMemory(session);
         session.addInFlightCount(1);
         getGate().getPool().grantSlots(session.getAccount(), this, startNanos);
+    }
+
+    /** Reserves the request as the client sent it, or throws Overloaded. Call it once, before the statement runs. */
+    public void reserveBody(int byteCount) {
+        memory.reserveBody(byteCount);
+        getGate().getPool().addLargeBodyBytes(getLargeBodyBytes());
+    }
+
+    @Override
+    int getLargeBodyBytes() {
+        return RequestShape.isLarge(shape) ? memory.getBodyBytes() : 0;
     }
 
     private AdmissionGate getGate() {
@@ -102,6 +114,9 @@ public final class StatementContext extends SlotHolder {
     /** Counts requests to replicas, and bytes that the statement receives or evaluates, toward its cost. */
     public void addWork(int requestCount, long byteCount) {
         workNanos += requestCount * CostEstimate.REQUEST_NANOS + byteCount * CostEstimate.BYTE_NANOS;
+        if (!CostEstimate.isCheap(workNanos) && account != null && kind != RequestKind.OTHER) {
+            account.pool.raiseClass(this, workNanos);
+        }
     }
 
     public void recordExaminedRow() {
@@ -313,6 +328,9 @@ public final class StatementContext extends SlotHolder {
             session.recordUsage(
                     (long) memory.getBodyBytes() + session.getResponses().getFrameBytes());
         }
+        long metadataNanos = kind == RequestKind.OTHER
+                ? session.getResponses().getFrameBytes() * CostEstimate.METADATA_BYTE_NANOS
+                : 0;
         session.getResponses().endFrame();
         session.addInFlightCount(-1);
         memory.release(false);
@@ -320,6 +338,13 @@ public final class StatementContext extends SlotHolder {
             session.getShard().getBackgroundQueue().release(backgroundWeight);
         }
         long nowNanos = session.getShard().getLoop().getClock().getMonotonicNanos();
+        addWork(0, memory.getBodyBytes());
+        // A statement that failed may have done little, and must not pass for a cheap one.
+        if (error == null || workNanos > getGate().getShapeCosts().getNanos(session.getCost(), shape)) {
+            getGate()
+                    .getShapeCosts()
+                    .recordCost(session.getCost(), shape, workNanos + metadataNanos, kind != RequestKind.OTHER);
+        }
         releaseSlots(error, nowNanos);
         // The wait for a turn is intended, and must not raise the latency that alerts watch.
         session.getShard()
@@ -346,7 +371,6 @@ public final class StatementContext extends SlotHolder {
             account.lastSuccessNanos = nowNanos;
         }
         pool.releaseSlots(this);
-        addWork(0, memory.getBodyBytes());
         // A statement that timed out or was refused has done only a part of its work, and must not lower the estimate.
         boolean isIncomplete = isRefused || error == ErrorCode.READ_TIMEOUT || error == ErrorCode.WRITE_TIMEOUT;
         if (!isIncomplete || workNanos > session.getCost().getNanos()) {

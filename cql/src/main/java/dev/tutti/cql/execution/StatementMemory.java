@@ -31,7 +31,7 @@ public final class StatementMemory {
     }
 
     /** Reserves the request as the client sent it, or throws Overloaded. */
-    public void reserveBody(int byteCount) {
+    void reserveBody(int byteCount) {
         reserve(byteCount);
         bodyBytes = byteCount;
     }

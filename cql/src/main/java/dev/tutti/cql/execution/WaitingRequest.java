@@ -8,6 +8,9 @@ interface WaitingRequest {
     /** Returns when the request joined the queue. */
     long receivedNanos();
 
+    /** See {@link RequestShape}. */
+    int shape();
+
     void start(long waitNanos);
 
     void refuse(long waitNanos);

@@ -55,6 +55,13 @@ public final class FrameCodec {
         return body;
     }
 
+    /** Returns whether frameBody is compressed, and holds more than maxLength bytes before or after decompression. */
+    public static boolean isLargeAndCompressed(int flags, ByteReader frameBody, int maxLength) {
+        return (flags & Frame.COMPRESSED_FLAG) != 0
+                && frameBody.remaining() >= Integer.BYTES
+                && Math.max(frameBody.remaining(), Bytes.getInt(frameBody.array(), frameBody.position())) > maxLength;
+    }
+
     private ByteReader decompress(ByteReader body, int maxLength) {
         if (!isCompressing) {
             throw CqlException.protocol("The frame is compressed, but STARTUP chose no compression");

@@ -184,7 +184,11 @@ public abstract class Attempt extends QuorumTracker implements ReplicaResponder 
     }
 
     protected final Status recordRefusal(int slot, ReplicaStatus status) {
-        if (status != ReplicaStatus.UNREACHABLE || refusal == ReplicaStatus.UNREACHABLE) {
+        // The request could have succeeded without an absent or unready replica, so its refusal hides no overload.
+        boolean isLesserCause = status == ReplicaStatus.UNREACHABLE
+                ? refusal != ReplicaStatus.UNREACHABLE
+                : status == ReplicaStatus.NOT_READY && refusal == ReplicaStatus.OVERLOADED;
+        if (!isLesserCause) {
             refusingSlot = slot;
             refusal = status;
         }

@@ -3,6 +3,7 @@ package dev.tutti.replication.request.write;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.ReadResult;
+import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.MessageType;
 import dev.tutti.replication.hints.HintCause;
 import dev.tutti.replication.replica.ReplicaStatus;
@@ -10,14 +11,20 @@ import dev.tutti.replication.request.WriteAcknowledgement;
 import dev.tutti.replication.request.attempt.Attempt;
 import dev.tutti.replication.request.routing.CoordinatorPeer;
 import dev.tutti.replication.request.routing.Route;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Sends a mutation with an HLC time to all live replicas. It outlives its request to leave hints for those that miss
- * it.
+ * it. A replica that has no room for a large mutation gets it again if the quorum needs that replica.
  */
 sealed class WriteAttempt extends Attempt
         permits BatchWriteRequest.ReplayAttempt, ClockCheckedWriteAttempt, LocalFirstWriteRequest.TrackedAttempt {
     private static final int LATE_HEDGE_DELAYS = 2;
+    private static final long MIN_RESEND_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long MAX_RESEND_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** Nothing is sent again in the last part of the timeout, which the replica needs for the write. */
+    private static final int FINAL_TIMEOUT_DIVISOR = 4;
 
     final WriteRequest write;
 
@@ -55,7 +62,41 @@ sealed class WriteAttempt extends Attempt
             return true;
         }
         writeRequest(beginMessage(slot));
-        return sendMessage(slot, MessageType.WRITE_REQUEST);
+        return sendMessage(slot, MessageType.WRITE_REQUEST) || (mayBeLinkFull(slot) && tryScheduleResend(slot));
+    }
+
+    private boolean mayBeLinkFull(int slot) {
+        return !context.shard.transport().isConnectionRefused(route.peers[slot].endpoint.address());
+    }
+
+    /**
+     * Keeps slot awaited and returns true if the write would fail without it. Failing would leave the outcome unknown, waste
+     * the other replicas' work, and let the client send its next write at once.
+     */
+    private boolean tryScheduleResend(int slot) {
+        // Replicas and links keep room for small writes, and refuse those only when they make no progress.
+        if (mutation.rows().length < WriteCoordinator.MIN_QUEUED_WRITE_BYTES) {
+            return false;
+        }
+        int aliveMask = context.peerHealth.findAliveMask(route);
+        int possibleMask = getSucceededMask() | (getAwaitedMask() & aliveMask);
+        long elapsedNanos = write.getElapsedNanos();
+        if (write.isFinished()
+                || write.isReplay()
+                || !policy.isQuorum(possibleMask)
+                || policy.isQuorum(possibleMask & ~(1 << slot))
+                || elapsedNanos > context.timeoutNanos - context.timeoutNanos / FINAL_TIMEOUT_DIVISOR) {
+            return false;
+        }
+        context.slowReplicas.recordSlowReplicas(route, 1 << slot);
+        long delayNanos = Math.clamp(elapsedNanos, MIN_RESEND_DELAY_NANOS, MAX_RESEND_DELAY_NANOS);
+        EventLoop loop = context.shard.loop();
+        loop.schedule(loop.getRandom().nextLong(delayNanos / 2, delayNanos), () -> {
+            if (isAwaiting(slot) && (write.isFinished() || !trySend(slot))) {
+                receive(slot, ReplicaStatus.UNREACHABLE, 0, ReadResult.EMPTY);
+            }
+        });
+        return true;
     }
 
     void writeRequest(ByteWriter message) {
@@ -66,7 +107,7 @@ sealed class WriteAttempt extends Attempt
     protected void handleResponse(int slot, ReplicaStatus status, long detail, ReadResult result) {
         if (status == ReplicaStatus.OK) {
             handleAcknowledgement(slot);
-        } else {
+        } else if (status != ReplicaStatus.OVERLOADED || !tryScheduleResend(slot)) {
             handleRefusal(slot, status, detail);
         }
         if (isActive() && (getAwaitedMask() == 0 || (write.isFinished() && write.writes.isRetainingTooMuch()))) {

@@ -21,7 +21,7 @@ import java.util.function.Consumer;
 /** Starts one shard's writes, and bounds the memory that they hold. Confined to the shard's event loop. */
 public final class WriteCoordinator {
     /** Below this size, the limit on requests in flight is the tighter one. */
-    private static final int MIN_QUEUED_WRITE_BYTES = 2 << 10;
+    static final int MIN_QUEUED_WRITE_BYTES = 2 << 10;
 
     public final long maxClockOffsetMicros;
 

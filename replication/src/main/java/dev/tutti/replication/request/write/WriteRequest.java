@@ -138,6 +138,10 @@ sealed class WriteRequest extends CoordinatedRequest<WriteAcknowledgement>
         return false;
     }
 
+    long getElapsedNanos() {
+        return context.shard.getMonotonicNanos() - startNanos;
+    }
+
     long getWallOriginMicros() {
         return wallOriginMicros;
     }

@@ -47,6 +47,26 @@ class BoundedLoadTest {
         checkLoad(4, LARGE_PADDING_LENGTH, Duration.ZERO);
     }
 
+    /** The writes in flight exceed the log's backlog of a replica that the quorum needs. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void slowsLargeWritesWhileReplicaIsDown(int stalledNodeIndex) {
+        var scenario = new Scenario(1, 3, 3);
+        CqlClient client = scenario.connectClient(0);
+        scenario.executeStatement(client, "CREATE TABLE music.large (k int PRIMARY KEY, v text)");
+        scenario.isolateNode(scenario.getNode(2));
+        scenario.simulation.runFor(Duration.ofSeconds(5));
+        String text = "UPDATE music.large SET v = '" + "x".repeat(3_000) + "' WHERE k = 0";
+        scenario.getNode(stalledNodeIndex)
+                .getProcess()
+                .stallDisk(Duration.ofMillis(300).toNanos());
+        StatementLoad load = StatementLoad.startClosedLoop(scenario.simulation, List.of(client), 32, () -> text);
+        scenario.simulation.runFor(Duration.ofMillis(100));
+        load.stopAndWait();
+
+        assertThat(load.getErrorCounts()).as(ERRORS).isEmpty();
+    }
+
     /** Keeps about 2 s of the replicas' work in flight for duration. */
     private static void checkLoad(int nodeCount, int paddingLength, Duration duration) {
         var scenario = new Scenario(1, nodeCount, 3);

@@ -12,6 +12,8 @@ import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.scenario.Scenario;
+import dev.tutti.testkit.simulation.SimulatedMachine;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -20,19 +22,42 @@ import org.junit.jupiter.api.Test;
 class ColdReadBurstTest {
     private static final int READ_COUNT = 1500;
 
-    private final Scenario scenario = new Scenario(1, 1, 1);
-    private final SimulatedNode node = scenario.getNode(0);
-    private final PartitionKey key = scenario.createKey(0);
     private final List<ReadResult> results = new ArrayList<>();
     private final List<RequestFailure> failures = new ArrayList<>();
 
     @Test
     void refusesExcessReadsAsOverloaded() {
-        scenario.writeToAll(key, scenario.createValue(1, 7));
+        var scenario = new Scenario(1, 1, 1);
+        scenario.writeToAll(scenario.createKey(0), scenario.createValue(1, 7));
+
+        checkExcessReads(scenario, ConsistencyLevel.ONE);
+
+        assertThat(scenario.readAtAll(scenario.createKey(0))).containsExactly(7);
+    }
+
+    @Test
+    void reportsOverloadBesideReplicaThatIsNotReady() {
+        var scenario = new Scenario(1, 3, 3);
+        SimulatedMachine restored = scenario.getNode(2).getMachine();
+        var image = restored.getDisk().createImage();
+        scenario.writeToAll(scenario.createKey(0), scenario.createValue(1, 7));
+        scenario.converge();
+        restored.losePower();
+        restored.getDisk().restore(image);
+        scenario.rebootWithoutPulls(List.of(scenario.getNode(2)));
+        scenario.simulation.runFor(Duration.ofSeconds(3));
+        // The overload has ended when the other replica's refusal arrives.
+        scenario.getNode(0).getProcess().setMaxDiskLatencyNanos(100);
+
+        checkExcessReads(scenario, ConsistencyLevel.QUORUM);
+    }
+
+    private void checkExcessReads(Scenario scenario, ConsistencyLevel consistency) {
+        SimulatedNode node = scenario.getNode(0);
         scenario.flush(node);
         node.getMachine().getDisk().setCacheMissProbability(1);
 
-        node.getProcess().getLoop(0).execute(this::startReads);
+        node.getProcess().getLoop(0).execute(() -> startReads(node, scenario.createKey(0), consistency));
         scenario.simulation.runUntil(() -> results.size() + failures.size() == READ_COUNT);
 
         assertThat(results).isNotEmpty();
@@ -40,10 +65,9 @@ class ColdReadBurstTest {
                 .isNotEmpty()
                 .hasOnlyElementsOfType(RequestFailure.Overloaded.class)
                 .allSatisfy(failure -> assertThat(failure.message()).contains("replica", "is overloaded"));
-        assertThat(scenario.readAtAll(key)).containsExactly(7);
     }
 
-    private void startReads() {
+    private void startReads(SimulatedNode node, PartitionKey key, ConsistencyLevel consistency) {
         DataService service = node.getDataNode().getDataServices().getFirst();
         var callback = new RequestCallback<ReadResult>() {
             @Override
@@ -58,8 +82,7 @@ class ColdReadBurstTest {
         };
         // Equal commands would be coalesced.
         for (int rowLimit = 1; rowLimit <= READ_COUNT; rowLimit++) {
-            service.read(
-                    new ReadCommand(key, List.of(RowSlice.ALL), false, rowLimit, 0), ConsistencyLevel.ONE, callback);
+            service.read(new ReadCommand(key, List.of(RowSlice.ALL), false, rowLimit, 0), consistency, callback);
         }
     }
 }

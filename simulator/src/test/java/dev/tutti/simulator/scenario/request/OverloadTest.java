@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** On nodes whose work takes time, no kind of expensive statement starves a light client or lowers the useful rate. */
 class OverloadTest {
@@ -80,6 +81,34 @@ class OverloadTest {
     @Test
     void servesLightClientAfterTwoExpensiveReads() {
         checkLightClientAfterCounts(2);
+    }
+
+    /** Most of these connections get no turn, so their own history never shows what their statements cost. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void servesLightClientBesideConnectionsThatBeginExpensiveReads(boolean areEstablished) {
+        CqlClient lightClient = connect(1).getFirst();
+        createTables(lightClient);
+        List<CqlClient> heavyClients = connect(1_500);
+        if (areEstablished) {
+            Stream.concat(Stream.of(lightClient), heavyClients.stream())
+                    .forEach(client -> scenario.executeStatement(client, HeavyStatement.createLightText(0)));
+        }
+        coordinator.getProcess().setWorkCosts(new WorkCosts(50_000, 80));
+        var _ = startLoad(new Load(1_500, 1, HeavyStatement.COUNT), heavyClients, 1);
+        scenario.simulation.runFor(Duration.ofSeconds(6));
+        StatementLoad light = StatementLoad.startOpenLoop(
+                scenario.simulation,
+                lightClient,
+                Duration.ofMillis(20),
+                () -> areEstablished
+                        ? HeavyStatement.createLightText(++statementCount)
+                        : "SELECT key FROM system.local");
+        scenario.simulation.runFor(Duration.ofMillis(500));
+        light.stopAndWait();
+
+        assertThat(light.getErrorCounts()).isEmpty();
+        assertThat(light.getMaxLatency()).isLessThan(DRIVER_TIMEOUT);
     }
 
     private void checkLightClientAfterCounts(int expensiveReadCount) {
