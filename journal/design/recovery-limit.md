@@ -26,10 +26,21 @@ The wait for a handover has the same limit, since it begins with the pulls of a 
 
 ## Result
 
-In about 1,200 seeds with slow disks, 436 of 12,517 steps got more than three minutes. All others had the original limit. No step exceeded its limit.
+In 1,317 seeds with slow disks, 436 of 12,517 steps got more than three minutes. All others had the original limit. No step exceeded its limit.
 The longest took 201 of 345 s. Among the steps of over 90 s, the limit was 1.7 to 10 times the duration.
 
 The estimate is generous for large rows, since a page holds at least one row, and for files that are copied whole. It ignores memtables, and moves that begin later in the step.
 Within such a limit, it does not notice a needless pass, or a stall of one range while another is pulled. `CatchUpCostTest`, `BacklogProgressTest` and `BacklogOrderTest` bound the compared rows instead.
+
+## Review
+
+A model-run reviewer who had not written it confirmed that the limit is fixed at the start of each step. It **did not confirm that the limit is as strict as three minutes wherever those were right**:
+
+- Only about two of those 436 steps needed their longer limit. The estimate adds up pulls that run in parallel, and charges the longest latency.
+- A replica that is down makes its whole range count, although it may need no rebuild.
+- Any transfer in the cluster stops the count of idle time.
+
+So in 153 of the 1,317 seeds with slow disks, a step can hide a needless delay that ends by itself. A stall that lasts is always found.
+Charging only the busiest shard would be tighter, but the closest step had a margin of only 1.7. It was not tried.
 
 **Tests.** `ProgressDeadlineTest` and `RecoveryProgressTest`.

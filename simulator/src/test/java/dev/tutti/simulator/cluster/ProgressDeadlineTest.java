@@ -69,6 +69,16 @@ class ProgressDeadlineTest {
         assertThat(duration).isBetween(limit, limit.plus(TOLERANCE));
     }
 
+    @Test
+    void allowsOnlyTimeoutForSmallBacklogAboveConvergedRows() {
+        scenario.converge();
+        scenario.pauseRepair();
+        writeToOneReplica();
+        scenario.flush(scenario.getNode(0));
+
+        assertThat(measureFailingStep(this::writeToOneReplica)).isBetween(TIMEOUT, TIMEOUT.plus(TOLERANCE));
+    }
+
     private Duration estimatePullDuration() {
         return Duration.ofNanos(BacklogEstimator.estimatePullNanos(scenario.cluster));
     }
