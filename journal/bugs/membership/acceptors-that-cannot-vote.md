@@ -22,4 +22,9 @@ Every member derives the acceptors from the same entry, so both rules wait for t
 **Two joiners of a cluster of one node** were still a majority of its three acceptors, so their failure needed `tutti recover-metadata`. From protocol version 6, the only acceptor stays alone until one of them has joined.
 The cost is that its disk holds the only votes for that long, as it did before the joins.
 
-**Tests.** `AcceptorSelectorTest`, `AcceptorDiskTest.selectsNoFullNodeAsOnlyAcceptorOfRecovery`, and the two tests of `SlowJoinersTest` that cancel moves.
+**Joiners beside leaving nodes** were a majority too, as a model-run test of that fix found. Two nodes joined three, two old ones were decommissioned, and the joiners died. All data was served, but no schema change or `tutti cancel-move` could be decided.
+The selector had dropped leaving nodes at once. One rule now covers both cases: if joining or admitted nodes would be a majority, the live nodes that have the data are selected, leaving or not, with at most one joiner.
+A leaving node counts only while it is in the settled ring, since a cancelled joiner is leaving too and is about to be stopped. If several nodes have the data and only one of them is up, joiners stay a majority, because an outage must not reduce the acceptors to one.
+The cost is one more epoch before such a leaving acceptor is gone, and nothing per request.
+
+**Tests.** `AcceptorSelectorTest`, `AcceptorDiskTest.selectsNoFullNodeAsOnlyAcceptorOfRecovery`, and the three tests of `SlowJoinersTest` that cancel moves.

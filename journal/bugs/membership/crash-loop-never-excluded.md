@@ -13,3 +13,17 @@ Reporting it as down in gossip was rejected, because the marker's proof relies o
 Such a node stays an acceptor, which the status takes into account.
 
 **Tests.** `RebootToleranceTest.servesQuorumAfterRebootBesideNodeInCrashLoop`, `AbsenceTimersTest`.
+
+## The first acceptor
+
+**Found by** a model-run test of that fix on six real nodes. If the failing node was the acceptor with the lowest id, it was not excluded after 100 s, and 7 to 22 of 60 QUORUM reads failed after another node's reboot.
+
+**Cause.** Only the first live acceptor proposes exclusions. A starting node is alive, so it kept that role, and it never proposes its own exclusion. The test above had used a node that is no acceptor.
+
+**Fix.** `MemberContext.findFirstLiveAcceptor` ranks starting acceptors last. That also moves the role's other duties, whose timers a crash loop would keep resetting.
+Skipping only an overdue acceptor was rejected: the exclusion of another node that is down would wait for 60 s, not 10 s.
+`tutti status` now also warns that a node which is up but does not report is not excluded.
+
+**Cost.** Nothing per request. During an upgrade, no node has the role while an upgraded first acceptor starts beside older ones.
+
+**Tests.** The same scenario with the first acceptor, and `StatusSummarizerTest.declaresNoOutageForNodesThatAreUpButReportLate`.

@@ -230,6 +230,7 @@ class MembershipTest {
         cluster.runForSeconds(30);
         leavers.forEach(node -> survivor.propose(new RingChange.Decommission(node.getId())));
         joiners.forEach(node -> node.machine.losePower());
+        leavers.subList(1, 3).forEach(node -> node.machine.losePower());
         cluster.runForSeconds(30);
 
         cluster.simulation.await(survivor.getService().recoverMetadata(true));

@@ -1,6 +1,7 @@
 package dev.tutti.cluster.log;
 
 import dev.tutti.cluster.Liveness;
+import dev.tutti.cluster.NodeStatus;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.time.TimeService;
 import dev.tutti.core.runtime.Endpoint;
@@ -8,6 +9,7 @@ import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.Rpc;
 import dev.tutti.core.runtime.RpcException;
 import dev.tutti.core.runtime.RpcMethod;
+import java.util.Comparator;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -54,9 +56,16 @@ public record MemberContext(
         return liveness.isAlive(nodeId);
     }
 
-    /** Returns the live acceptor with the lowest id, which does the work that needs only one node. */
+    /**
+     * Returns the live acceptor with the lowest id, which does the work that needs only one node. Starting acceptors come
+     * last, because a start may hang or keep failing while gossip reports the node as alive.
+     */
     public Optional<Integer> findFirstLiveAcceptor() {
-        return getMetadata().getAcceptorIds().stream().filter(this::isAlive).findFirst();
+        return getMetadata().getAcceptorIds().stream()
+                .filter(this::isAlive)
+                .min(Comparator.<Integer, Boolean>comparing(
+                                nodeId -> liveness.getNodeStatus(nodeId) == NodeStatus.STARTING)
+                        .thenComparing(Comparator.naturalOrder()));
     }
 
     public boolean isFirstLiveAcceptor() {

@@ -3,9 +3,11 @@ package dev.tutti.cluster.placement;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.cluster.metadata.QuorumPolicy;
+import dev.tutti.cluster.metadata.RangeTable;
 import dev.tutti.cluster.metadata.Topology;
 import dev.tutti.cluster.version.ClusterFeature;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -24,6 +26,7 @@ public final class AcceptorSelector {
     private static final int SMALL_COUNT = 3;
 
     private final List<Integer> incumbentIds;
+    private final RangeTable<int[]> settledRing;
     private final Predicate<NodeInfo> isDown;
     private final boolean isLiveSelectionEnabled;
 
@@ -37,6 +40,7 @@ public final class AcceptorSelector {
     public AcceptorSelector(Topology previous, Predicate<NodeInfo> isDown) {
         this.isDown = isDown;
         incumbentIds = previous.acceptorIds();
+        settledRing = previous.settledRing();
         isLiveSelectionEnabled = ClusterFeature.LIVE_ACCEPTOR_SELECTION.isEnabledAt(
                 NodeInfo.findCommonProtocolVersion(previous.nodes()));
 
@@ -58,7 +62,7 @@ public final class AcceptorSelector {
             selected = selectLiveMajority(members, candidates, selected);
         }
         if (isLiveSelectionEnabled) {
-            selected = keepSoleAcceptorIfJoinersPrevail(preferLiveAcceptors(candidates, selected));
+            selected = keepJoinersInMinority(members, preferLiveAcceptors(candidates, selected));
         }
         return listSortedIds(selected);
     }
@@ -86,15 +90,47 @@ public final class AcceptorSelector {
                         acceptors.size()));
     }
 
-    /** If joiners were a majority, their failure would block the epoch that cancels their joins. */
-    private List<NodeInfo> keepSoleAcceptorIfJoinersPrevail(List<NodeInfo> selected) {
-        List<NodeInfo> joinedNodes =
-                selected.stream().filter(node -> !isJoining(node)).toList();
-        return incumbentIds.size() == 1
-                        && listSortedIds(joinedNodes).equals(incumbentIds)
-                        && joinedNodes.stream().noneMatch(isDown)
-                ? joinedNodes
-                : selected;
+    /**
+     * If joiners were a majority, their failure would block the epoch that cancels their joins. The nodes that have the data
+     * vote instead, even if they are leaving. Joiners stay a majority only while fewer than two of several such nodes are up.
+     */
+    private List<NodeInfo> keepJoinersInMinority(Collection<NodeInfo> members, List<NodeInfo> selected) {
+        List<NodeInfo> joiners = selected.stream()
+                .filter(node -> isJoining(node) || node.state() == NodeState.ADMITTED)
+                .toList();
+        if (!QuorumPolicy.isMajority(joiners.size(), selected.size())) {
+            return selected;
+        }
+        List<NodeInfo> joinedNodes = members.stream().filter(this::hasJoined).toList();
+        List<NodeInfo> liveNodes = joinedNodes.stream().filter(isDown.negate()).toList();
+        if (liveNodes.size() >= SMALL_COUNT) {
+            return selectAmong(liveNodes);
+        }
+        List<NodeInfo> liveIncumbents = liveNodes.stream()
+                .filter(node -> incumbentIds.contains(node.id()))
+                .toList();
+        if (incumbentIds.size() == 1 && liveIncumbents.size() == 1) {
+            return liveIncumbents;
+        }
+        return switch (liveNodes.size()) {
+            case 0 -> selected;
+            case 1 -> joinedNodes.size() == 1 ? liveNodes : selected;
+            default ->
+                Stream.concat(
+                                liveNodes.stream(),
+                                Stream.of(Collections.min(joiners, Comparator.comparing(isDown::test))))
+                        .toList();
+        };
+    }
+
+    /** A node whose join was cancelled is LEAVING too, but has never entered the settled ring. */
+    private boolean hasJoined(NodeInfo node) {
+        return node.state() == NodeState.NORMAL
+                || (node.state() == NodeState.LEAVING
+                        && settledRing
+                                .streamValues()
+                                .flatMapToInt(Arrays::stream)
+                                .anyMatch(id -> id == node.id()));
     }
 
     /**

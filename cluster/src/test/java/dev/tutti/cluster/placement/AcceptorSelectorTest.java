@@ -70,6 +70,35 @@ class AcceptorSelectorTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"1, 1", "2, 1", "2, 2", "3, 2", "3, 3", "5, 4", "5, 5"})
+    void keepsJoinersInMinorityWhileOtherNodesLeave(int normalCount, int leavingCount) {
+        ClusterMetadata metadata = startJoins(normalCount);
+        for (int nodeId = 1; nodeId <= leavingCount; nodeId++) {
+            metadata = TestMetadata.apply(metadata, new RingChange.Decommission(nodeId));
+
+            assertThat(metadata.getAcceptorIds().stream().filter(id -> id <= normalCount))
+                    .hasSizeGreaterThan(metadata.getAcceptorIds().size() / 2);
+        }
+        assertThat(TestMetadata.apply(metadata, new RingChange.RefreshAcceptors())
+                        .getAcceptorIds())
+                .isEqualTo(metadata.getAcceptorIds());
+
+        ClusterMetadata settled =
+                TestMetadata.apply(TestMetadata.completeMoves(metadata), new RingChange.RefreshAcceptors());
+
+        assertThat(settled.getNodes()).allMatch(node -> node.id() > leavingCount);
+    }
+
+    @Test
+    void dropsAcceptorWhoseJoinIsCancelled() {
+        ClusterMetadata leaving = TestMetadata.apply(startJoins(2), new RingChange.Decommission(2));
+        assertThat(leaving.getAcceptorIds()).containsExactly(1, 2, 3);
+
+        assertThat(TestMetadata.apply(leaving, new RingChange.CancelMove(3)).getAcceptorIds())
+                .containsExactly(1, 2, 4);
+    }
+
+    @ParameterizedTest
     @CsvSource({"2 2 2, 1", "2 2 2 2, 0", "2 2 1 1, 0"})
     void keepsAcceptorInDownRackOnlyIfTwoRacksRemain(String rackSizes, int expectedCount) {
         ClusterMetadata metadata = TestMetadata.createCluster(16, parseSizes(rackSizes));

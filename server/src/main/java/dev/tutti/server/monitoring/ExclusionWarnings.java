@@ -44,7 +44,7 @@ record ExclusionWarnings(ClusterMetadata metadata, Map<Integer, NodeReport> repo
 
     private Optional<String> findWarning(MemberStatus member, int maxAddressCount) {
         // A node in a crash loop is up for gossip, but never reports.
-        if (member.isUp() && (member.report() != null || !member.isExcluded())) {
+        if (member.isUp() && member.report() != null) {
             return Optional.of(RETURNING).filter(_ -> member.isExcluded());
         }
         NodeInfo node = metadata.getNodeByAddress(member.address());

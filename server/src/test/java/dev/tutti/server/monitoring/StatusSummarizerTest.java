@@ -66,6 +66,9 @@ class StatusSummarizerTest {
                         .headline())
                 .startsWith(
                         "QUORUM depends on nodes that are not reporting. Without them, 50.0% of zolt cannot be read");
+        assertThat(StatusSummarizer.summarize("10.0.0.2", cluster, members, List.of(), new MemberObservations())
+                        .warnings())
+                .anyMatch(warning -> warning.contains("10.0.0.1") && warning.contains("not excluded from QUORUM"));
     }
 
     @Test

@@ -15,10 +15,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Performs every reboot that the status permits beside an outage. Set tutti.maxLayoutNodeCount to test all layouts up to that size. */
 class RebootToleranceTest {
@@ -102,10 +102,12 @@ class RebootToleranceTest {
         }
     }
 
-    @Test
-    void servesQuorumAfterRebootBesideNodeInCrashLoop() {
+    /** The node at index 0 is the acceptor with the lowest id, and the one at index 5 is no acceptor. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5})
+    void servesQuorumAfterRebootBesideNodeInCrashLoop(int failingIndex) {
         formCluster(List.of(2, 2, 2));
-        SimulatedNode failing = scenario.getNode(5);
+        SimulatedNode failing = scenario.getNode(failingIndex);
         // Each start gossips, and ends before its shards have exchanged a message.
         scenario.simulation
                 .getNetwork()
@@ -118,7 +120,7 @@ class RebootToleranceTest {
             failing.start();
             scenario.simulation.runFor(Duration.ofMillis(300));
         }
-        assertThat(scenario.getNode(0).getDataNode().getCluster().getLiveness().isAlive(failing.getNodeId()))
+        assertThat(scenario.getNode(3).getDataNode().getCluster().getLiveness().isAlive(failing.getNodeId()))
                 .isTrue();
 
         assertThat(cluster.findUncoveredState(List.of(failing))).isEmpty();

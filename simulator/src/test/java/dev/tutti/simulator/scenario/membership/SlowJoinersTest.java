@@ -57,10 +57,7 @@ class SlowJoinersTest {
         scenario.simulation.runFor(SETTLE_TIME);
 
         assertThat(writeKeysAtQuorum(scenario)).containsOnly(Outcome.ACKNOWLEDGED);
-        for (int joinerId : joinerIds) {
-            scenario.simulation.await(
-                    scenario.getNode(0).call(node -> node.getCluster().propose(new RingChange.CancelMove(joinerId))));
-        }
+        joinerIds.forEach(nodeId -> proposeChange(scenario, new RingChange.CancelMove(nodeId)));
         assertThat(scenario.getNode(0).getMetadata().getNodes())
                 .extracting(NodeInfo::id)
                 .containsExactly(1, 2, 3);
@@ -68,7 +65,16 @@ class SlowJoinersTest {
 
     @Test
     void cancelsMoveAfterFailureOfBothJoinersOfOnlyNode() {
-        var scenario = new Scenario(1, 1, 1);
+        cancelMovesAfterFailureOfTwoJoiners(1, List.of());
+    }
+
+    @Test
+    void cancelsMovesAfterFailureOfJoinersThatSucceedLeavingNodes() {
+        cancelMovesAfterFailureOfTwoJoiners(3, List.of(2, 3));
+    }
+
+    private static void cancelMovesAfterFailureOfTwoJoiners(int nodeCount, List<Integer> leavingIds) {
+        var scenario = new Scenario(1, nodeCount, nodeCount);
         scenario.simulation
                 .getNetwork()
                 .setDropFilter(message -> message.getRpcMethod().equals("pull.open"));
@@ -80,18 +86,23 @@ class SlowJoinersTest {
                         .count()
                 == 2);
         List<Integer> joinerIds = joiners.stream().map(SimulatedNode::getNodeId).toList();
+        leavingIds.forEach(nodeId -> proposeChange(scenario, new RingChange.Decommission(nodeId)));
 
         joiners.forEach(joiner -> joiner.getMachine().losePower());
         scenario.simulation.runFor(Duration.ofSeconds(5));
 
-        for (int joinerId : joinerIds) {
-            scenario.simulation.await(
-                    scenario.getNode(0).call(node -> node.getCluster().propose(new RingChange.CancelMove(joinerId))));
-        }
+        Stream.concat(leavingIds.stream(), joinerIds.stream())
+                .forEach(nodeId -> proposeChange(scenario, new RingChange.CancelMove(nodeId)));
         assertThat(scenario.getNode(0).getMetadata().getNodes())
                 .extracting(NodeInfo::id)
-                .containsExactly(1);
+                .containsExactlyElementsOf(
+                        IntStream.rangeClosed(1, nodeCount).boxed().toList());
         assertThat(writeKeysAtQuorum(scenario)).containsOnly(Outcome.ACKNOWLEDGED);
+    }
+
+    private static void proposeChange(Scenario scenario, RingChange change) {
+        scenario.simulation.await(
+                scenario.getNode(0).call(node -> node.getCluster().propose(change)));
     }
 
     private static List<Outcome> writeKeysAtQuorum(Scenario scenario) {
