@@ -15,7 +15,6 @@ The simulator missed them, because it accepted any refusal or timeout during a f
 | `DiskHealth` | The disk hangs once a running sync is older than 3 s and than `requests.timeout`, and until the syncs are fast again. The status page, `ForwardingServer`, `MetadataLease` and the steps of snapshots all ask this class |
 | The planning view | A coordinator plans, routes and fences by the latest decided epoch without storing it, if only batch retentions differ, or if its disk hangs and the routes are the same |
 | `StatementDelegator` | Another member executes a schema statement if this node's disk hangs, or if the statement needs a member that only this node cannot reach |
-| `OverrideGuard` | A member whose disk hangs counts for `TRUNCATE`. In exchange, a node that `trust-disk --not-restored` has confirmed stores no write until it has the epoch of one proved or trusted peer |
 
 The probes still ask only whether a process answers. The node that has the fault refuses the work, so no peer keeps any state about it.
 
@@ -65,25 +64,37 @@ That also replaced `DecidedEpoch` and the separate epoch of fences.
 ## `TRUNCATE` beside a hung disk
 
 A member must not serve the old table again, even after a reboot. A full disk records that in the name of an empty file. A hung disk records nothing, and afterwards equals a disk that lost power.
-The marker covers a restart of the process. After a reboot, any peer with a current disk brings the epoch. The hard case is a reboot while the only running peer has an image from before the change.
+So such a member is unresponsive: `TRUNCATE` and `DROP` get `Unavailable`, and a revocation gets `WriteTimeout`. The error names the node.
+
+### The attempt that was undone
+
+Commit 58c006448 counted a hung member that had the change in memory and in its marker. `OverrideGuard` was to cover a reboot: after `trust-disk --not-restored`, a node stored no write
+until it had the epoch of one proved or trusted peer. That assumed that all other members have stored the change. A model-run test on real processes found two histories, each in 2 of 2 runs.
+
+| History | Result | Why |
+|---|---|---|
+| Node 3 of 4 hangs. Node 4 dies and is removed. `TRUNCATE` succeeds. After a power loss, nodes 3 and 4 return first, and the operator truthfully passes `--not-restored` | Truncated rows at QUORUM, and all 21 writes acknowledged at QUORUM were lost | Node 3 has not stored the removal either. Two members of its stored epoch lack the change, and each ends the other's wait |
+| Node 3 of 3 hangs. `DROP ROLE` succeeds. Node 2 returns from an older image, and node 3 reboots | The dropped role logs in and reads at ONE, with no override | The guard began only with the override, and an unconfirmed node serves reads at ONE |
 
 | Option | Verdict |
 |---|---|
-| Keep refusing the statement | Breaks the promise that a quorum suffices |
-| Store the refusal at a majority of the peers | They already have the epoch itself. The hard case is the one in which none of them runs |
-| Ignore the case | After `trust-disk --not-restored`, the node acknowledges writes to the truncated table, which are lost |
-| After the override, serve nothing until a peer's disk is proved or trusted | Built first, on the wrong guess that unconfirmed replicas serve nothing. They serve reads at ONE, so this only ended those reads |
-| Serve nothing after any reboot until then | Ends reads at ONE after a power loss of all nodes while one stays down, which is far more common |
-| **After the override, refuse writes until then** | Chosen. All members but one have stored the change, so any such peer has it |
+| Count the member only if the members are those that it has stored | Ends the first history, but not the second |
+| Store the refusal at a majority of the peers | They already have the epoch itself. In both histories none of them runs |
+| Serve nothing after any reboot until a peer's disk is proved or trusted | Ends reads at ONE after a power loss of all nodes while one stays down, which is far more common |
+| **Refuse the statement** | Chosen. It costs availability, and gives no wrong answer |
 
-`--all` trusts the peers too, and `--accept-data-loss` ends the wait. What is lost is writes at ONE to a single trusted node whose running peers are all unconfirmed.
-Two members confirm each other without an override, so a cluster of two still refuses the statement.
+In the second history, the two disks equal those of a power loss just before the change. So no rule can count a hung member, serve ONE after that power loss, and refuse these reads.
+
+### Why planning by an unstored epoch has no such gap
+
+This was checked by reading. The gap came from a promise to another node, and planning makes none: the node confirms only epochs that it has stored, so no statement succeeds because of what it plans by.
+After a reboot it equals a member that was cut off since its last stored epoch. The writes that it coordinated were acknowledged by replicas that had stored their epoch.
+`WriteSurvey` treats the timestamps of the earlier process as unknown for every table created before the restart, stored or not.
 
 ## What remains
 
 - Statements that reach the node in the first 3 s of the fault can time out. So can those for a disk whose syncs all take 2 to 3 s.
-- In that hard case, reads at ONE return truncated rows and honor revoked permissions until a node with the change returns. The two disks equal those of a power loss just before the change.
-  So no rule can count a hung member, serve ONE after that power loss, and refuse these reads.
+- `TRUNCATE`, `DROP` and revocations fail while any disk hangs, as explained above.
 - Once members or replica sets have changed, the node refuses its clients' statements with `IsBootstrapping`, and drivers send them to the next node.
   Routes could come from the decided epoch too, but the node has no liveness for a member that it has not stored, and a round of counters that waits for the disk would find itself no replica.
   So `ExclusionProposer` still excludes nobody while a live member cannot store an epoch.

@@ -24,7 +24,6 @@ import dev.tutti.cluster.log.EpochBroadcaster;
 import dev.tutti.cluster.log.EpochFetcher;
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.log.MetadataLease;
-import dev.tutti.cluster.log.OverrideGuard;
 import dev.tutti.cluster.marker.DiskMarker;
 import dev.tutti.cluster.marker.DiskMarkerVoter;
 import dev.tutti.cluster.metadata.AcceptedDataLoss;
@@ -69,7 +68,6 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
     private final EpochBroadcaster broadcaster;
     private final SchemaChangeCoordinator schemaChanges;
     private final MetadataLease lease;
-    private final OverrideGuard overrideGuard;
     private final Gossiper gossiper;
     private final SoleAcceptorGuard soleAcceptorGuard;
     private final Acceptor acceptor;
@@ -132,8 +130,6 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
                 soleAcceptorGuard,
                 startup.isNewDisk(),
                 settings.trustsTimedDiskProofs());
-        overrideGuard = new OverrideGuard(context, fetcher, marker);
-        overrideGuard.start(acceptor::hasCompleteVotes);
         isInMinority = soleAcceptorGuard.mayLackLaterEpoch();
         relocator = new Relocator(context, fetcher, proposer, startup.candidate(), settings.seeds());
         schemaChanges = new SchemaChangeCoordinator(context, proposer, fetcher, broadcaster, lease);
@@ -221,24 +217,14 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
      * @param acceptsDataLoss whether that also holds if the disk is known to lack a vote or an epoch
      */
     public CompletableFuture<Void> trustVotes(boolean acceptsDataLoss) {
-        return Futures.callOn(context.loop(), () -> {
-            boolean wasComplete = acceptor.hasCompleteVotes();
-            acceptor.trustVotes(acceptsDataLoss);
-            if (acceptsDataLoss) {
-                lease.trustHead();
-                overrideGuard.endWait();
-            } else if (!wasComplete && acceptor.hasCompleteVotes()) {
-                overrideGuard.beginWait();
-            }
-            return acceptor.hasCompleteVotes()
-                    ? overrideGuard.notifyPeers().thenApply(_ -> null)
-                    : CompletableFuture.completedFuture(null);
-        });
-    }
-
-    @Override
-    public boolean awaitsTrustedPeer() {
-        return overrideGuard.isWaiting();
+        return CompletableFuture.runAsync(
+                () -> {
+                    acceptor.trustVotes(acceptsDataLoss);
+                    if (acceptsDataLoss) {
+                        lease.trustHead();
+                    }
+                },
+                context.loop());
     }
 
     /**
@@ -490,12 +476,7 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
 
     @Override
     public CompletableFuture<OverrideReport> recoverMetadata(boolean acceptsDataLoss) {
-        return Futures.callOn(
-                context.loop(),
-                () -> recovery.recoverMetadata(acceptsDataLoss).thenApply(report -> {
-                    overrideGuard.endWait();
-                    return report;
-                }));
+        return Futures.callOn(context.loop(), () -> recovery.recoverMetadata(acceptsDataLoss));
     }
 
     @Override

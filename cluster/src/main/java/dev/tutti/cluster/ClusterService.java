@@ -28,9 +28,6 @@ public interface ClusterService extends MetadataView {
     /** Returns whether this process created the disk's identity. Any other disk may be an old copy. */
     boolean isNewDisk();
 
-    /** Returns whether replicas must refuse writes; see {@link dev.tutti.cluster.log.OverrideGuard}. One volatile read. */
-    boolean awaitsTrustedPeer();
-
     /** Returns whether this node knows of a use of --accept-data-loss that tutti clear-data-loss has yet to clear. */
     boolean hasAcceptedDataLoss();
 

@@ -83,11 +83,6 @@ record PlanningView(ClusterService member, MemberContext context, EpochFetcher f
     }
 
     @Override
-    public boolean awaitsTrustedPeer() {
-        return member.awaitsTrustedPeer();
-    }
-
-    @Override
     public boolean isNewDisk() {
         return member.isNewDisk();
     }

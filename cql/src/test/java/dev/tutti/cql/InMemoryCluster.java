@@ -205,11 +205,6 @@ final class InMemoryCluster implements ClusterService, Liveness, SchemaChangeSer
     }
 
     @Override
-    public boolean awaitsTrustedPeer() {
-        return false;
-    }
-
-    @Override
     public boolean isNewDisk() {
         throw new UnsupportedOperationException();
     }

@@ -109,9 +109,6 @@ public record DiskOverride(ClusterMember cluster, List<ShardContext> shards, Mod
                 .ifPresent(data -> changes.add("confirmed the restart of " + data));
         describeData(overridden, this::isAtRisk, isAtRisk(trust))
                 .ifPresent(data -> changes.add("accepted the loss of data in " + data));
-        if (cluster.awaitsTrustedPeer()) {
-            changes.add("accepts writes once another running node is confirmed or trusted, or with --accept-data-loss");
-        }
         if (shards.isEmpty()) {
             changes.add("has not started, so its data is not trusted yet; repeat the command if its ranges stay"
                     + " unready after the start");

@@ -81,7 +81,7 @@ final class SustainedFaultCheck {
                 Fault.values()[random.nextInt(Fault.values().length - (nodes.size() > REPLICATION_FACTOR ? 0 : 1))];
         LOGGER.info("holding {} at the first of {}", fault, nodes);
         injectFault(fault, nodes);
-        boolean isPaused = fault == Fault.PAUSE || fault == Fault.PAUSE_AND_BROKEN_LINK;
+        boolean canAllMembersStore = fault == Fault.BROKEN_LINK || fault == Fault.ONE_WAY_LINK;
         int firstCoordinatorIndex = switch (fault) {
             case HUNG_DISK, BROKEN_LINK, ONE_WAY_LINK -> 0;
             case PAUSE -> 1;
@@ -89,8 +89,8 @@ final class SustainedFaultCheck {
             // find.
             case PAUSE_AND_BROKEN_LINK -> 3;
         };
-        // A node whose disk hangs takes no snapshot. TRUNCATE and DROP need an answer from every member.
-        runStatements(nodes.subList(firstCoordinatorIndex, nodes.size()), nodes.getLast(), !isPaused);
+        // A node whose disk hangs takes no snapshot. TRUNCATE and DROP need a durable answer from every member.
+        runStatements(nodes.subList(firstCoordinatorIndex, nodes.size()), nodes.getLast(), canAllMembersStore);
 
         if (!sequences.getFailures().isEmpty()) {
             throw new AssertionError("a statement failed beside " + fault + ": " + sequences.getFailures());

@@ -100,7 +100,7 @@ public final class MetadataLease {
         }
     }
 
-    /** Returns whether this node plans no statement by a schema or roles from before epoch, even after a reboot. If the disk hangs, only the marker and {@link OverrideGuard} do. */
+    /** Returns whether this node plans no statement by a schema or roles from before epoch, even after a reboot. */
     boolean tryRefuseUntil(long epoch) {
         ClusterMetadata head = context.log().getHead();
         if (head.getEpoch() < epoch) {
@@ -114,7 +114,7 @@ public final class MetadataLease {
             return false;
         }
         refusal.setEpoch(Math.max(refusal.getEpoch(), epoch));
-        return refusal.isDurable() || (context.log().isDiskHung() && OverrideGuard.isEnabled(context.getMetadata()));
+        return refusal.isDurable();
     }
 
     private boolean plansByHead() {

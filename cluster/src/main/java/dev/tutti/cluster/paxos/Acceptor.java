@@ -101,11 +101,6 @@ public final class Acceptor {
         return metadata.getAcceptorIds().contains(context.localNodeId()) && fence.isFenced(metadata.getEpoch() + 1);
     }
 
-    /** Returns whether this node could vote on the next epoch if it were an acceptor, so that its disk is no old copy. */
-    public boolean hasCompleteVotes() {
-        return !fence.isFenced(context.getMetadata().getEpoch() + 1);
-    }
-
     /** See {@link dev.tutti.cluster.marker.DiskMarkerVoter#confirmVotes}. */
     public void confirmVotes(BooleanSupplier isProofValid) {
         if (!hasLostVote) {

@@ -24,8 +24,6 @@ public enum ClusterFeature {
     EXCLUSION_OF_STARTING_NODES(6),
     /** Shards send through a third node where a quorum needs a broken link. */
     RELAYED_MESSAGES(6),
-    /** A member whose disk hangs counts for a TRUNCATE, and a node waits for a trusted peer after trust-disk. */
-    OVERRIDE_GUARD(6),
     /** The proposer of a conditional update asks its coordinator whether that still waits. */
     ORIGIN_CONFIRMATIONS(6),
     /** A Paxos proposal on a partition has an id, which a round that finishes it records. */

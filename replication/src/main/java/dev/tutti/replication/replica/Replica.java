@@ -89,8 +89,6 @@ public final class Replica {
         ReplicaStatus status = checkTimes(table, times, isReplay);
         if (status != ReplicaStatus.OK) {
             responder.respond(status, status == ReplicaStatus.TIMESTAMP_CLOSED ? convergence.getClosedTimestamp() : 0);
-        } else if (shard.cluster().awaitsTrustedPeer()) {
-            responder.respond(ReplicaStatus.NOT_READY, 0);
         } else if (eligibility.canAdmit(table.keyspaceId(), range)) {
             admit(new AdmittedWrite(fence, table.keyspaceId(), range, mutation, times, responder), isReplay);
         } else if (!mayWait

@@ -13,7 +13,6 @@ import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.simulator.statement.CqlResponse;
 import dev.tutti.simulator.statement.FrontEnds;
-import dev.tutti.testkit.junit.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -228,53 +227,30 @@ class UnresponsiveMemberTest {
         assertThat(execute(unresponsive, QUORUM, INSERT).error()).isNotNull();
     }
 
+    /** After a reboot, nothing would tell the member that its schema or roles are old. */
     @ParameterizedTest
-    @ValueSource(strings = {"TRUNCATE shop.pairs", "REVOKE ALL ON KEYSPACE shop FROM player"})
-    void servesNoOldSchemaOrPermissionAfterRestartOfMemberWhoseDiskHung(String change) {
-        loseChangeBesideHungDisk(change);
-
-        startNodes(second, unresponsive);
-
-        requireRefusalOfRole(unresponsive);
-    }
-
-    /** The reboot erases the marker, and the operator's statement is true. */
-    @Test
-    void acknowledgesNoWriteToTruncatedTableAfterRebootOfMemberWhoseDiskHung() {
-        loseChangeBesideHungDisk("TRUNCATE shop.pairs");
-        unresponsive.getMachine().losePower();
-        startNodes(second, unresponsive);
-        assertThat(execute(unresponsive, ONE, INSERT).error()).isNotNull();
-
-        scenario.simulation.await(unresponsive.call(dataNode -> dataNode.trustDisk(DiskOverride.Mode.NOT_RESTORED)));
-        scenario.simulation.runFor(Duration.ofSeconds(10));
-
-        assertThat(execute(unresponsive, ONE, INSERT).error()).isNotNull();
-        assertThat(execute(second, ONE, INSERT).error()).isNotNull();
-        startNodes(first);
-        assertThat(execute(unresponsive, ALL, INSERT)).isEqualTo(SUCCESS);
-    }
-
-    /** The two disks equal those of two nodes that have lost power before the change, which must serve reads at ONE. */
-    @Test
-    @ExpectedFailure("the truncated rows")
-    void returnsNoTruncatedRowAfterRebootOfMemberWhoseDiskHungBesideOldDisk() {
-        loseChangeBesideHungDisk("TRUNCATE shop.pairs");
-        unresponsive.getMachine().losePower();
-
-        startNodes(second, unresponsive);
-
-        assertThat(execute(unresponsive, ONE, SELECT).values())
-                .as("the truncated rows")
-                .isEmpty();
-    }
-
-    private void loseChangeBesideHungDisk(String change) {
+    @CsvSource(delimiter = '|', textBlock = """
+            0 | TRUNCATE shop.pairs | UNAVAILABLE
+            2 | DROP TABLE shop.pairs | UNAVAILABLE
+            0 | REVOKE ALL ON KEYSPACE shop FROM player | WRITE_TIMEOUT
+            2 | DROP ROLE IF EXISTS player | WRITE_TIMEOUT
+            """)
+    void reportsNoSuccessThatMemberWhoseDiskHangsWouldForget(int coordinatorIndex, String change, ErrorCode expected) {
         startCluster(3, 3, false);
-        loseChangeOnTwoMembers(change, () -> {
-            unresponsive.getProcess().stallDisk(Duration.ofHours(1).toNanos());
-            scenario.simulation.runFor(Duration.ofSeconds(5));
-        });
+        requireSuccess(first, INSERT);
+        unresponsive.getProcess().stallDisk(Duration.ofSeconds(30).toNanos());
+        scenario.simulation.runFor(Duration.ofSeconds(5));
+        SimulatedNode coordinator = scenario.getNode(coordinatorIndex);
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            CqlResponse response = execute(coordinator, change);
+            assertThat(response.error()).isEqualTo(expected);
+            assertThat(response.message()).contains(unresponsive.getAddress());
+        }
+
+        assertThat(execute(unresponsive, SELECT).values()).containsExactly(1);
+        scenario.simulation.runFor(Duration.ofSeconds(30));
+        requireSuccess(coordinator, change);
     }
 
     /** The coordinator's first peer has an old disk too, so only the replica can refuse. */
@@ -309,13 +285,9 @@ class UnresponsiveMemberTest {
 
     /** Stops the first, second and last node. The last was too full to store change, and the second has lost it. */
     private void loseChangeOnTwoMembers(String change) {
-        loseChangeOnTwoMembers(change, () -> unresponsive.getMachine().getDisk().setCapacityBytes(0));
-    }
-
-    private void loseChangeOnTwoMembers(String change, Runnable diskFault) {
         assertThat(execute(first, ALL, INSERT)).isEqualTo(SUCCESS);
         var image = second.getMachine().getDisk().createImage();
-        diskFault.run();
+        unresponsive.getMachine().getDisk().setCapacityBytes(0);
         assertThat(execute(first, change)).isEqualTo(SUCCESS);
         first.getMachine().losePower();
         second.getMachine().losePower();
