@@ -18,4 +18,4 @@ It keeps any floor that it has loaded from disk, inherited from a snapshot, or r
 
 A node that restarts before it learns of the change keeps the floor that it has stored. To lower that too, the stored state would need the period and the permanent part of each floor.
 
-**Tests.** `importsAtQuorumAfterPullingFromAReplicaThatWasCutOffWhenTheOptionWasSet` and `importsAtAllIntoReplicaThatWasCutOffWhenTheOptionWasSet` in `ImportModeTest`. `importsAtAllIntoReplicaThatRestartedWhileCutOff` is expected to fail.
+**Tests.** `PurgeRulesTest` checks that the floor falls exactly that far, and that a replica that is complete keeps it. `importsAtQuorumAfterPullingFromAReplicaThatWasCutOffWhenTheOptionWasSet` and `importsAtAllIntoReplicaThatWasCutOffWhenTheOptionWasSet` in `ImportModeTest`. `importsAtAllIntoReplicaThatRestartedWhileCutOff` is expected to fail.

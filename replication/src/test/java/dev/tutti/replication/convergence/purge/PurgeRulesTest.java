@@ -94,13 +94,27 @@ class PurgeRulesTest {
     @Test
     void keepsTimestampFloorAfterGracePeriodIsRaised() {
         shard.call(shard.closedTimestampPublisher::advance);
-        long expectedFloor = shard.closedTimestampPublisher.getClosedTimestamp() - GRACE_MICROS;
+        long closedTimestamp = shard.closedTimestampPublisher.getClosedTimestamp();
+        replica.finishPull(closedTimestamp);
 
-        changeGracePeriod(3_600);
-        simulation.runFor(Duration.ofSeconds(1));
+        raiseGracePeriod();
+
+        assertThat(shard.purgeRules.getTimestampFloor(tableId)).isEqualTo(closedTimestamp - GRACE_MICROS);
+    }
+
+    /** No replica's watermark exceeds this one's complete HLC time, so none can have purged more. */
+    @Test
+    void lowersTimestampFloorToPossiblePurgesAfterGracePeriodIsRaised() {
         shard.call(shard.closedTimestampPublisher::advance);
+        long completeHlcTime = shard.closedTimestampPublisher.getClosedTimestamp();
+        replica.finishPull(completeHlcTime);
+        simulation.runFor(Duration.ofSeconds(10));
+        shard.call(shard.closedTimestampPublisher::advance);
+        assertThat(shard.purgeRules.getTimestampFloor(tableId)).isGreaterThan(completeHlcTime - GRACE_MICROS);
 
-        assertThat(shard.purgeRules.getTimestampFloor(tableId)).isEqualTo(expectedFloor);
+        raiseGracePeriod();
+
+        assertThat(shard.purgeRules.getTimestampFloor(tableId)).isEqualTo(completeHlcTime - GRACE_MICROS);
     }
 
     @Test
@@ -126,6 +140,12 @@ class PurgeRulesTest {
         replica.raiseWatermark(shard.context.closedTimestampClock().getMicros());
         shard.saveReplicas();
         return replica.getDurableWatermark();
+    }
+
+    private void raiseGracePeriod() {
+        changeGracePeriod(3_600);
+        simulation.runFor(Duration.ofSeconds(1));
+        shard.call(shard.closedTimestampPublisher::advance);
     }
 
     private void changeGracePeriod(int seconds) {
