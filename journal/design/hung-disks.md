@@ -12,7 +12,7 @@ The simulator missed them, because it accepted any refusal or timeout during a f
 
 | Part | Rule |
 |---|---|
-| `DiskHealth` | The disk hangs once a running sync is older than 3 s and than `requests.timeout`, and until the syncs are fast again. The status page, `ForwardingServer`, `MetadataLease` and the steps of snapshots all ask this class |
+| `DiskHealth` | The disk hangs once a running sync is older than 3 s and than `requests.timeout`, and until the syncs are fast again or have stayed below that timeout for twice as long. The status page, `ForwardingServer`, `MetadataLease` and the steps of snapshots all ask this class |
 | The planning view | A coordinator plans, routes and fences by the latest decided epoch without storing it, if only batch retentions differ, or if its disk hangs and the routes are the same |
 | `StatementDelegator` | Another member executes a schema statement if this node's disk hangs, or if the statement needs a member that only this node cannot reach |
 

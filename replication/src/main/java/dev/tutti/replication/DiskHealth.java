@@ -18,8 +18,11 @@ public final class DiskHealth {
     /** Another node may have to repeat much of an abandoned operation, so one outlasts this many sync timeouts. */
     private static final int OPERATION_TIMEOUT_FACTOR = 4;
 
-    /** A hang has ended once no sync has run for this part of the sync timeout, in two samples that are as far apart. */
-    private static final int RECOVERY_DIVISOR = 8;
+    /** While the disk counts as hung, the age of its syncs is sampled this often per sync timeout. */
+    private static final int SAMPLES_PER_TIMEOUT = 8;
+
+    /** Spans two sync timeouts, so that it cannot fall between the ends of two syncs that exceed the timeout. */
+    private static final int RECOVERY_SAMPLE_COUNT = 2 * SAMPLES_PER_TIMEOUT;
 
     private final AtomicBoolean isHung = new AtomicBoolean();
     private final EventLoop controlLoop;
@@ -38,22 +41,29 @@ public final class DiskHealth {
         return Duration.ofNanos(syncTimeoutNanos);
     }
 
-    /** Returns whether a sync has exceeded {@link #getSyncTimeout}, and the syncs have been slow ever since. */
+    /** Returns whether a sync has exceeded {@link #getSyncTimeout}, and the syncs have neither become fast nor stayed below it since. */
     public boolean isHung() {
         if (pendingSyncNanos.getAsLong() > syncTimeoutNanos && isHung.compareAndSet(false, true)) {
-            controlLoop.execute(() -> watchRecovery(false));
+            controlLoop.execute(() -> watchRecovery(false, 0));
         }
         return isHung.get();
     }
 
-    /** One sample is not enough, since it may fall on the start of the next slow sync. */
-    private void watchRecovery(boolean wasFast) {
-        long maxFastNanos = syncTimeoutNanos / RECOVERY_DIVISOR;
-        boolean isFast = pendingSyncNanos.getAsLong() < maxFastNanos;
-        if (wasFast && isFast) {
+    /**
+     * Ends the hang after two samples of a fast disk, since one may fall on the start of the next slow sync. A disk that is
+     * always busy has no such samples, and recovers once its syncs have stayed below the timeout for a while.
+     *
+     * @param timelyCount the consecutive samples whose sync could not reach the timeout before the next sample
+     */
+    private void watchRecovery(boolean wasFast, int timelyCount) {
+        long periodNanos = syncTimeoutNanos / SAMPLES_PER_TIMEOUT;
+        long pendingNanos = pendingSyncNanos.getAsLong();
+        boolean isFast = pendingNanos < periodNanos;
+        int newTimelyCount = pendingNanos + periodNanos < syncTimeoutNanos ? timelyCount + 1 : 0;
+        if ((wasFast && isFast) || newTimelyCount >= RECOVERY_SAMPLE_COUNT) {
             isHung.set(false);
         } else {
-            controlLoop.schedule(maxFastNanos, () -> watchRecovery(isFast));
+            controlLoop.schedule(periodNanos, () -> watchRecovery(isFast, newTimelyCount));
         }
     }
 
