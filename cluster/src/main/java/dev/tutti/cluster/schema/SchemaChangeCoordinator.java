@@ -35,6 +35,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -80,7 +81,10 @@ public final class SchemaChangeCoordinator implements SchemaChangeService {
         writeSurvey = new WriteSurvey(context, clock);
         intents = new IntentCoordinator(context, proposer);
         delegator = new StatementDelegator(
-                context, fetcher, clock, statement -> new Execution(statement, false).checkMembers());
+                context,
+                fetcher,
+                clock,
+                (statement, originCheck) -> new Execution(statement, originCheck).checkMembers());
     }
 
     /** @param hasRunBefore whether an earlier process may have coordinated writes as this member */
@@ -95,7 +99,7 @@ public final class SchemaChangeCoordinator implements SchemaChangeService {
     @Override
     public CompletableFuture<SchemaChangeOutcome> execute(SchemaStatement statement) {
         return Futures.callOn(context.loop(), () -> {
-            var execution = new Execution(statement, true);
+            var execution = new Execution(statement, null);
             return queue.submitStatement(
                     statement.roleName(), execution::start, execution.decision, execution::refuseQueuedChange);
         });
@@ -153,12 +157,14 @@ public final class SchemaChangeCoordinator implements SchemaChangeService {
         private final boolean wasDelayedAtStart;
         private final CompletableFuture<Boolean> decision = new CompletableFuture<>();
 
-        private final boolean mayDelegate;
+        /** Null unless another node has delegated the statement. */
+        private final @Nullable Supplier<CompletableFuture<?>> originCheck;
+
         private final long earliestArrivalNanos;
 
-        Execution(SchemaStatement statement, boolean mayDelegate) {
+        Execution(SchemaStatement statement, @Nullable Supplier<CompletableFuture<?>> originCheck) {
             this.statement = statement;
-            this.mayDelegate = mayDelegate;
+            this.originCheck = originCheck;
             earliestArrivalNanos = lease.getEarliestArrivalNanos(statement.arrivalNanos());
             settings = statement.settings();
             long clientMicros = statement.clientTimestampMicros();
@@ -213,7 +219,7 @@ public final class SchemaChangeCoordinator implements SchemaChangeService {
                     .filter(node -> addresses.contains(node.address()))
                     .map(NodeInfo::id)
                     .toList();
-            return mayDelegate && nodeIds.stream().allMatch(context::isAlive)
+            return originCheck == null && nodeIds.stream().allMatch(context::isAlive)
                     ? delegator.delegateStatement(statement, earliestArrivalNanos, nodeIds)
                     : completedFuture(Optional.empty());
         }
@@ -298,8 +304,10 @@ public final class SchemaChangeCoordinator implements SchemaChangeService {
                             Reason.UNSAFE,
                             "the change was not applied: it was delayed, or the client's clock is behind, and it could delete later writes of a node that does not answer. Repeat the statement");
                 }
-                return writeSurvey.requireNoLaterWrite(
+                CompletableFuture<?> survey = writeSurvey.requireNoLaterWrite(
                         intent, members, absentAddresses, maxConcurrentMicros, settings.maxLeadMicros());
+                // If the origin has not answered yet, the intent delays every write that begins after its answer.
+                return CompletableFuture.allOf(survey, originCheck == null ? completedFuture(null) : originCheck.get());
             });
         }
 
@@ -340,12 +348,12 @@ public final class SchemaChangeCoordinator implements SchemaChangeService {
             if (!scope.mayInvalidate() || change instanceof RoleChange) {
                 return completedFuture(refusal);
             }
-            List<ChangeIntent> overlapping = context.getMetadata().getIntents().stream()
+            List<ChangeIntent> overlapping = context.getPlanningMetadata().getIntents().stream()
                     .filter(intent -> intent.coversAnyPath(scope.paths()))
                     .toList();
             return intents.waitUntilEnded(overlapping)
                     .thenApply(haveEnded -> haveEnded
-                                    && scope.findPendingChanges(context.getMetadata())
+                                    && scope.findPendingChanges(context.getPlanningMetadata())
                                             .isEmpty()
                             ? refusal
                             : new Unknown("an earlier attempt or statement "

@@ -15,14 +15,16 @@ import dev.tutti.core.runtime.RpcMethod;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +49,7 @@ final class StatementDelegator {
     record Delegation(
             UUID clusterId,
             long id,
+            int originId,
             MetadataChange change,
             @Nullable Reason ignoredReason,
             long clientTimestampMicros,
@@ -60,6 +63,17 @@ final class StatementDelegator {
     /** @param epoch the delegate's, once it has the outcome */
     record Result(SchemaChangeOutcome outcome, long epoch) {}
 
+    /** Is answered with whether the origin has yet to answer its client. */
+    record OriginRequest(UUID clusterId, long delegationId) implements MemberContext.Request {}
+
+    interface LocalExecutor {
+        /** @param originCheck fails unless the node that delegated statement has yet to answer its client */
+        CompletableFuture<SchemaChangeOutcome> executeStatement(
+                SchemaStatement statement, Supplier<CompletableFuture<?>> originCheck);
+    }
+
+    private static final RpcMethod<OriginRequest, Boolean> CHECK_ORIGIN =
+            new RpcMethod<>("schema.checkOrigin", OriginRequest.class, Boolean.class);
     private static final RpcMethod<Offer, Boolean> OFFER = new RpcMethod<>("schema.offer", Offer.class, Boolean.class);
     private static final RpcMethod<Delegation, Result> EXECUTE =
             new RpcMethod<>("schema.execute", Delegation.class, Result.class);
@@ -67,14 +81,11 @@ final class StatementDelegator {
     private final MemberContext context;
     private final EpochFetcher fetcher;
     private final StatementClock clock;
-    private final Function<SchemaStatement, CompletableFuture<SchemaChangeOutcome>> localExecutor;
+    private final LocalExecutor localExecutor;
     private final Map<Long, CompletableFuture<Result>> resultsById = new HashMap<>();
+    private final Set<Long> awaitedIds = new HashSet<>();
 
-    StatementDelegator(
-            MemberContext context,
-            EpochFetcher fetcher,
-            StatementClock clock,
-            Function<SchemaStatement, CompletableFuture<SchemaChangeOutcome>> localExecutor) {
+    StatementDelegator(MemberContext context, EpochFetcher fetcher, StatementClock clock, LocalExecutor localExecutor) {
         this.context = context;
         this.fetcher = fetcher;
         this.clock = clock;
@@ -88,6 +99,7 @@ final class StatementDelegator {
                         .thenCompose(metadata -> reachesMembers(metadata, offer.requiredIds()))
                         .thenApply(reachesAll -> reachesAll && !context.log().isDiskHung()));
         context.register(EXECUTE, (_, delegation) -> executeOnce(delegation));
+        context.register(CHECK_ORIGIN, (_, request) -> completedFuture(awaitedIds.contains(request.delegationId())));
     }
 
     /** A member that cannot store the epoch counts as unreachable. */
@@ -116,6 +128,7 @@ final class StatementDelegator {
         var delegation = new Delegation(
                 context.getClusterId(),
                 context.loop().getRandom().nextLong(),
+                context.localNodeId(),
                 statement.change(),
                 statement.ignoredReason(),
                 statement.clientTimestampMicros(),
@@ -151,8 +164,10 @@ final class StatementDelegator {
     /** The client's next statement needs the epoch. If this node cannot plan by it, it refuses that statement. */
     private CompletableFuture<SchemaChangeOutcome> sendDelegation(
             ClusterMetadata metadata, NodeInfo node, Delegation delegation) {
+        awaitedIds.add(delegation.id());
         return context.callMember(
                         metadata, node.id(), EXECUTE, delegation, context.toNanos(EXECUTION_TIMEOUT_INTERVALS))
+                .whenComplete((_, _) -> awaitedIds.remove(delegation.id()))
                 .thenCompose(result -> fetcher.fetchPlanningEpoch(result.epoch(), node.address())
                         .handle((_, _) -> result.outcome()))
                 .exceptionally(_ -> new Unknown("the outcome of the change is unknown: " + node.address()
@@ -180,7 +195,7 @@ final class StatementDelegator {
                     new SchemaChangeOutcome.Rejected(Reason.INVALID, SchemaStatement.describeChangedRole(roleName)));
         }
         long ageNanos = TimeUnit.MICROSECONDS.toNanos(clock.getWallMicros() - delegation.arrivalMicros());
-        return localExecutor.apply(new SchemaStatement(
+        var statement = new SchemaStatement(
                 delegation.change(),
                 delegation.ignoredReason(),
                 delegation.clientTimestampMicros(),
@@ -188,6 +203,25 @@ final class StatementDelegator {
                 metadata,
                 roleName,
                 delegation.isAtAll(),
-                delegation.settings()));
+                delegation.settings());
+        return localExecutor.executeStatement(statement, () -> requireWaitingOrigin(delegation));
+    }
+
+    private CompletableFuture<?> requireWaitingOrigin(Delegation delegation) {
+        ClusterMetadata metadata = context.getMetadata();
+        CompletableFuture<Boolean> answer = metadata.getNode(delegation.originId()) == null
+                ? completedFuture(false)
+                : context.callMember(
+                        metadata,
+                        delegation.originId(),
+                        CHECK_ORIGIN,
+                        new OriginRequest(context.getClusterId(), delegation.id()),
+                        context.toNanos(IntentCoordinator.MEMBER_TIMEOUT_INTERVALS));
+        return answer.exceptionally(_ -> false).thenAccept(isWaiting -> {
+            if (!isWaiting) {
+                throw IntentCoordinator.createRefusal(
+                        "the node that received the statement did not confirm that it still waits for the outcome");
+            }
+        });
     }
 }

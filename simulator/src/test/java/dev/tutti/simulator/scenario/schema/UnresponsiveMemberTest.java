@@ -13,7 +13,9 @@ import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.simulator.statement.CqlResponse;
 import dev.tutti.simulator.statement.FrontEnds;
+import dev.tutti.testkit.simulation.SimulatedNetwork;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -251,6 +253,47 @@ class UnresponsiveMemberTest {
         assertThat(execute(unresponsive, SELECT).values()).containsExactly(1);
         scenario.simulation.runFor(Duration.ofSeconds(30));
         requireSuccess(coordinator, change);
+    }
+
+    /** The writer's clock is behind, so the order of the timestamps does not protect its write. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsWriteThatBeganAfterOriginOfDelegatedTruncationAnswered(boolean hangsDisk) {
+        startCluster(3, 3, false);
+        SimulatedNetwork network = scenario.simulation.getNetwork();
+        if (hangsDisk) {
+            first.getProcess().stallDisk(Duration.ofSeconds(8).toNanos());
+        } else {
+            network.partition(List.of(first.getAddress()), List.of(unresponsive.getAddress()));
+        }
+        scenario.simulation.runFor(Duration.ofSeconds(5));
+        long timestamp = scenario.getTimestamp();
+        var delegations = new ArrayList<SimulatedNetwork.Message>();
+        network.setDropFilter(message -> message.getRpcMethod().equals("schema.execute") && delegations.add(message));
+        assertThat(execute(first, "TRUNCATE shop.pairs").error()).isEqualTo(ErrorCode.WRITE_TIMEOUT);
+        network.setDropFilter(_ -> false);
+        var writer = frontEnds.connect(second, 0, FrontEnds.ADMINISTRATOR);
+        assertThat(scenario.simulation.await(writer.execute(QUORUM, INSERT, timestamp)))
+                .isEqualTo(SUCCESS);
+
+        network.deliver(delegations.getFirst());
+        scenario.simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(execute(second, SELECT).values()).containsExactly(1);
+    }
+
+    /** The driver may have repeated the statement, so the refusal must not claim that nothing changed. */
+    @Test
+    void reportsUnknownOutcomeOfRepeatedTruncationThatCoordinatorHasNotStored() {
+        startCluster(3, 3, true);
+        unresponsive.getProcess().stallDisk(Duration.ofHours(1).toNanos());
+        scenario.simulation.runFor(Duration.ofSeconds(5));
+        requireSuccess(first, "TRUNCATE shop.pairs");
+        scenario.simulation
+                .getNetwork()
+                .setDropFilter(message -> message.getRpcMethod().equals("schema.offer"));
+
+        assertThat(execute(unresponsive, "TRUNCATE shop.pairs").error()).isEqualTo(ErrorCode.WRITE_TIMEOUT);
     }
 
     /** The coordinator's first peer has an old disk too, so only the replica can refuse. */
