@@ -273,6 +273,7 @@
 - [A damaged block made other keyspaces unavailable](bugs/disk-faults/damage-of-other-keyspace.md)
 - [An accepted data loss dropped the whole partition of a damaged block](bugs/disk-faults/damaged-block-drops-partition.md)
 - [A damaged file kept a full disk from dropping expired rows](bugs/disk-faults/damaged-file-blocks-purge.md)
+- [A delegated `TRUNCATE` deleted a write that began after its coordinator had answered](bugs/disk-faults/delegated-truncate-deletes-later-write.md)
 - [Deletes and `DROP` failed on a disk that another program had filled](bugs/disk-faults/filled-disk-memtables.md)
 - [Full disks never freed expired rows once a replica had missed a write](bugs/disk-faults/full-disk-expired-rows.md)
 - [A full replica never received the deletes that it had missed](bugs/disk-faults/full-disk-missed-deletes.md)
@@ -290,9 +291,11 @@
 - [Quarantined files left no space for the rebuild](bugs/disk-faults/quarantine-blocks-rebuild.md)
 - [Read errors during a start destroyed intact data](bugs/disk-faults/read-error-deletes-files.md)
 - [One unreadable sector made an only copy drop intact blocks](bugs/disk-faults/read-error-hides-intact-rows.md)
+- [Slow disks that had stalled once stayed hung](bugs/disk-faults/slow-disks-stay-hung.md)
 - [After a long stall of the log, rounds skipped a write for good](bugs/disk-faults/stalled-log-skips-write.md)
 - [Schema changes on full disks used up the standby files](bugs/disk-faults/standby-files-run-out.md)
 - [One unreadable sector prevented the start, without naming a file](bugs/disk-faults/unreadable-sector.md)
+- [A node whose disk hung forgot a successful `TRUNCATE` or `DROP ROLE` in a reboot](bugs/disk-faults/unstored-truncate-forgotten.md)
 - [A replica whose disk hung ran out of memory under conditional writes](bugs/disk-faults/votes-exhaust-heap.md)
 
 ## bugs/disk-proofs
