@@ -52,11 +52,12 @@ A review by another author judged these exclusions.
 | Exclusion | Verdict |
 |---|---|
 | A limit of four requests in flight | Right. The check itself sends more requests than that, so the refusal is the configured behavior |
-| Memtables or a log backlog below 64 KiB | Right for this check. A replica that refuses a write as overloaded is a second fault, and leaves no quorum. With a limit of 1 KiB, a few statements cause that. About half of 60 seeds had such a layout, and none of them failed, so the exclusion is wider than it must be |
+| Memtables or a log backlog below 64 KiB | Right for this check. A replica that refuses a write as overloaded is a second fault, and leaves no quorum. With a limit of 1 KiB, a few statements cause that. A sweep of 60 seeds ran the check only in such layouts, which are about half of all. None failed, so the exclusion is wider than it must be |
 | The ends of a broken link beside a paused node | Right, since they reach no quorum themselves, and [look for a relay](relayed-messages.md) only after a failed probe. Only `servesCoordinatorThatAloneConnectsTwoLiveReplicas` covers such coordinators, beside a dead node |
 
 Seed 94050477 of `OLD_DISKS` at 1ed95fd1d showed that second fault as a timeout. Its memtables held 1 KiB. One replica acknowledged a batch's mutation, the second refused it as overloaded, and the third's disk hung.
 The coordinator does not send a write again to a replica that has refused it while another may still answer, so it waited out its timeout. Such a retry would have saved this write, but adds load to an overloaded replica. It was not built.
+Seed 4420026 got the refusal itself beside a broken link, also with memtables of 1 KiB.
 
 Two of those 160 seeds reported a `SERIAL` read that missed an update. `TransactionWorkload` had attributed the read to the table id that its node had stored, while the node, whose disk hung, had rightly planned it by a later `TRUNCATE`. The workloads now ask the planning view.
 
