@@ -10,6 +10,7 @@ import dev.tutti.core.runtime.Clock;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.core.runtime.WorkClass;
+import dev.tutti.testkit.junit.ExpectedFailure;
 import dev.tutti.testkit.simulation.Simulation;
 import java.io.IOException;
 import java.time.Duration;
@@ -29,6 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PacedSchedulerTest {
+    private static final String QUEUE_BESIDE_CATCH_UP = "the longest queue of requests beside a catch-up";
     private static final long MILLISECOND_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long SLICE_NANOS = 5 * MILLISECOND_NANOS;
     private static final Duration WINDOW = Duration.ofSeconds(5);
@@ -210,6 +212,25 @@ class PacedSchedulerTest {
     @ParameterizedTest
     @ValueSource(doubles = {0.45, 0.6, 0.7, 0.78})
     void keepsQueueShortIfRequestsShareTheProcessor(double requestLoad) {
+        SharedProcessor queue = runCatchUpBesideRequests(requestLoad);
+
+        assertThat(measureShare()).isGreaterThanOrEqualTo(BackgroundController.MIN_PROCESSOR_SHARE);
+        assertThat(Duration.ofNanos(queue.maxQueuedNanos)).isLessThan(Duration.ofMillis(50));
+    }
+
+    /** The requests fit the processor, but leave less than the minimum share. See docs/reference/known-issues.md. */
+    @Test
+    @ExpectedFailure(QUEUE_BESIDE_CATCH_UP)
+    void keepsQueueShortIfRequestsLeaveLessThanTheMinimumShare() {
+        SharedProcessor queue = runCatchUpBesideRequests(0.9);
+
+        assertThat(measureShare()).isPositive();
+        assertThat(Duration.ofNanos(queue.maxQueuedNanos))
+                .as(QUEUE_BESIDE_CATCH_UP)
+                .isLessThan(Duration.ofMillis(50));
+    }
+
+    private SharedProcessor runCatchUpBesideRequests(double requestLoad) {
         var queue = new SharedProcessor(requestLoad);
         startRequests(scheduler, queue::computeLatencyNanos);
         simulation.runFor(WINDOW);
@@ -221,9 +242,7 @@ class PacedSchedulerTest {
                         .thenCompose(_ -> loop.delay(SLICE_NANOS))
                         .thenApply(_ -> true)));
         simulation.runFor(WINDOW.multipliedBy(6));
-
-        assertThat(measureShare()).isGreaterThanOrEqualTo(BackgroundController.MIN_PROCESSOR_SHARE);
-        assertThat(Duration.ofNanos(queue.maxQueuedNanos)).isLessThan(Duration.ofMillis(50));
+        return queue;
     }
 
     @Test

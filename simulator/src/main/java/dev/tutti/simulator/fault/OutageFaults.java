@@ -7,9 +7,12 @@ import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -74,8 +77,8 @@ final class OutageFaults {
         SimulatedNode survivor = drawSurvivor(absent).orElseThrow();
         Optional<Runnable> loss = losses.prepareLoss(survivor);
         Runnable end = isolateNodes(absent);
-        cluster.waitUntilPulled(() -> cluster.findUncoveredState(absent));
-        boolean isLossTolerated = cluster.predictReboots(absent).toleratesNodeReboot(survivor.getNodeId());
+        cluster.waitUntilNone(() -> cluster.findUncoveredState(absent));
+        boolean isLossTolerated = requireGuaranteedReboots(absent).toleratesNodeReboot(survivor.getNodeId());
         loss.ifPresent(Runnable::run);
         if (isLossTolerated) {
             waitUntilVoting(survivor);
@@ -88,7 +91,7 @@ final class OutageFaults {
 
     /** Reboots the node's rack or else the node, if the status would say that the ranges survive it. */
     private void rebootIfTolerated(SimulatedNode node, List<SimulatedNode> absent) {
-        RebootTolerance tolerance = cluster.predictReboots(absent);
+        RebootTolerance tolerance = requireGuaranteedReboots(absent);
         List<SimulatedNode> rack =
                 cluster.listNodes(other -> other.getRack().equals(node.getRack()) && !absent.contains(other));
         List<SimulatedNode> rebooted = rack.stream().allMatch(other -> tolerance.toleratesRackReboot(other.getNodeId()))
@@ -97,6 +100,27 @@ final class OutageFaults {
         LOGGER.info("rebooting {} during the outage", rebooted);
         rebooted.forEach(other -> other.getMachine().losePower());
         rebooted.forEach(this::waitUntilVoting);
+    }
+
+    /** Returns the status's prediction once it permits every reboot that the guarantees promise for the cluster's racks. */
+    private RebootTolerance requireGuaranteedReboots(List<SimulatedNode> absent) {
+        cluster.waitUntilNone(() -> findRefusedGuaranteedReboot(absent));
+        return cluster.predictReboots(absent);
+    }
+
+    private Optional<String> findRefusedGuaranteedReboot(List<SimulatedNode> absent) {
+        Collection<Long> rackSizes = cluster.getNodes().stream()
+                .collect(Collectors.groupingBy(SimulatedNode::getRack, Collectors.counting()))
+                .values();
+        boolean guaranteesRackReboots = rackSizes.size() >= 4;
+        boolean guaranteesNodeReboots =
+                guaranteesRackReboots || (rackSizes.size() == 3 && Collections.min(rackSizes) >= 2);
+        RebootTolerance tolerance = cluster.predictReboots(absent);
+        return cluster.listNodes(node -> !absent.contains(node)).stream()
+                .filter(node -> (guaranteesNodeReboots && !tolerance.toleratesNodeReboot(node.getNodeId()))
+                        || (guaranteesRackReboots && !tolerance.toleratesRackReboot(node.getNodeId())))
+                .findFirst()
+                .map(node -> "the status refuses a guaranteed reboot of " + node + " or of its rack");
     }
 
     /** A node without ranges serves before its acceptor votes, which is required too. */

@@ -10,11 +10,13 @@ import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.model.Operation.Outcome;
 import dev.tutti.simulator.scenario.Scenario;
+import dev.tutti.testkit.junit.ExpectedFailure;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -25,6 +27,7 @@ class RebootToleranceTest {
     private static final int MAX_NODE_COUNT = Integer.getInteger("tutti.maxLayoutNodeCount", 0);
     private static final Duration EXCLUSION_TIME = Duration.ofSeconds(8);
     private static final Duration RECOVERY_TIME = Duration.ofSeconds(4);
+    private static final String SERVES_QUORUM = "the outcome of a QUORUM write";
     private static final int KEY_COUNT = 16;
 
     private Scenario scenario;
@@ -127,6 +130,23 @@ class RebootToleranceTest {
         rebootAndRequireQuorum(List.of(scenario.getNode(2)));
     }
 
+    /** Two live racks have one and two nodes. See docs/reference/known-issues.md. */
+    @Test
+    @ExpectedFailure(SERVES_QUORUM)
+    void servesAfterRebootBesideExcludedRackThatKeepsAnAcceptor() {
+        scenario = new Scenario(1, 4, 3);
+        SimulatedNode excluded = scenario.getNode(1);
+        excluded.getMachine().losePower();
+        scenario.cluster.waitUntilNone(() -> scenario.cluster.findUncoveredState(List.of(excluded)));
+        requireQuorumWrites(scenario.getNode(0), "a write before the reboot");
+
+        scenario.getNode(2).getMachine().losePower();
+        scenario.getNode(2).start();
+        scenario.simulation.runFor(Duration.ofSeconds(30));
+
+        requireQuorumWrites(scenario.getNode(0), SERVES_QUORUM);
+    }
+
     private void formCluster(List<Integer> rackSizes) {
         scenario = new Scenario(1, Layouts.createFixedLayout(0, 3, (int) Scenario.GRACE.toSeconds()), empty -> {
             for (int rack = 0; rack < rackSizes.size(); rack++) {
@@ -141,9 +161,13 @@ class RebootToleranceTest {
         nodes.forEach(SimulatedNode::start);
         scenario.simulation.runFor(RECOVERY_TIME);
         nodes.forEach(node -> assertThat(cluster.findRangeWithoutVote(node)).isEmpty());
+        requireQuorumWrites(nodes.getFirst(), "a write after the reboot of " + nodes);
+    }
+
+    private void requireQuorumWrites(SimulatedNode coordinator, String description) {
         for (int index = 0; index < KEY_COUNT; index++) {
-            assertThat(scenario.write(nodes.getFirst(), QUORUM, scenario.createKey(index), scenario.createValue(0, 1)))
-                    .as("a write after the reboot of %s", nodes)
+            assertThat(scenario.write(coordinator, QUORUM, scenario.createKey(index), scenario.createValue(0, 1)))
+                    .as(description)
                     .isEqualTo(Outcome.ACKNOWLEDGED);
         }
     }
