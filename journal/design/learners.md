@@ -45,3 +45,20 @@ The Java driver was connected to the two surviving nodes. Both faults lasted abo
 
 A move has one more version, at which every pair of replicas pulls again. That is cheap while repair is current. In seed 78 of `OLD_DISKS`, with pages
 of 32 bytes, the replicas were minutes behind: a joint phase took 40 s, one snapshot took 150 s, and the seed missed the limit of three minutes.
+
+## Repeated demotions
+
+A model-run test once saw a join promoted and demoted for four minutes under load. Its log was not kept. `MovePhaseProposer` logs every change of phase, also those that requests propose, so it need not have been the cause.
+
+| Attempt to repeat it | Promotions | End of the join |
+|---|---|---|
+| Real nodes, saturated at QUORUM with one replica killed, at 4,096 and at 40,000 requests in flight | 1 and 1 | After about 20 s |
+| Real nodes, saturated at ALL, with the same two loads | 2 and 1 | After about 20 s |
+| Simulator: a dead or hung retained replica, or its broken link to the joiner | 1 | Within 2 s |
+| Simulator, with joint phases of 3 s: the joiner loses a third of its writes | 1 | Within 5 s |
+| The same beside a dead replica, or at ALL | 18 in 60 s | Not within 60 s. No write failed |
+
+So the cycle needs requests that the joint quorum cannot serve and the current replicas can. A limit on the demotions would end the join, and then those requests would keep failing, since the departing replica is gone.
+It was rejected by that argument, and not built. The cycle costs two epochs, and delays the blocked requests by up to three eighths of their timeout plus an epoch.
+`LearnerTest.demotesJoinerAfterEachPromotionWhileItTakesNoWritesBesideDeadReplica` requires that the writes succeed, and that the join ends once the joiner takes them.
+Whether the four minutes had this cause is not known.

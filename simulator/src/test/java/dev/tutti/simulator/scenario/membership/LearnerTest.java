@@ -184,6 +184,27 @@ class LearnerTest {
         assertThat(scenario.getCopy(joiner, key)).containsExactly(1);
     }
 
+    /** After a cutover, the joiner and the dead replica would leave the range without a quorum. */
+    @Test
+    void demotesJoinerAfterEachPromotionWhileItTakesNoWritesBesideDeadReplica() {
+        PartitionKey key = startJoin(MovePhase.PROMOTED);
+        retained.getMachine().losePower();
+
+        for (int demotionIndex = 0; demotionIndex < 3; demotionIndex++) {
+            network.setDropFilter(dropReports().or(dropRequestsTo(joiner)));
+            assertThat(scenario.write(survivor, QUORUM, key, scenario.createValue(0, 1)))
+                    .isEqualTo(Outcome.ACKNOWLEDGED);
+            assertThat(getReplicas(key).hasLearners()).isTrue();
+
+            network.setDropFilter(dropRequestsTo(joiner));
+            scenario.simulation.runUntil(() -> getReplicas(key).isPromoted());
+        }
+
+        network.setDropFilter(_ -> false);
+        scenario.simulation.runFor(SETTLING_TIME);
+        assertThat(getReplicas(key).isCurrent(joiner.getNodeId())).isTrue();
+    }
+
     @Test
     void confirmsReadsDuringFill() {
         IntStream.range(0, KEY_COUNT)
