@@ -229,9 +229,11 @@
 - [A handed-over delete removed increments that had followed it](bugs/counters/handed-over-delete-removes-increments.md)
 - [A handover reported success, but its increments were not counted](bugs/counters/handover-loses-increments.md)
 - [Two overlapping deletes split a statement without any fault](bugs/counters/overlapping-deletes-split-statement.md)
+- [A late attempt of the Python driver's delete removed a later increment](bugs/counters/overlapping-python-delete-removes-increment.md)
 - [The reads of counter updates reserved no memory](bugs/counters/reads-without-reservation.md)
 - [A repeated delete of a counter removed later increments](bugs/counters/repeated-delete-removes-later-increments.md)
 - [A restore into a cluster that had been stopped hid increments and undid deletes](bugs/counters/restore-hides-increments.md)
+- [A static counter gains a cell for each delete of a row](bugs/counters/row-deletes-add-static-cells.md)
 - [An admitted slow client could never delete a counter](bugs/counters/slow-client-cannot-delete.md)
 - [Further attempts of a delete removed later increments](bugs/counters/speculative-delete-removes-increments.md)
 - [A read at ONE showed one of a statement's two increments](bugs/counters/statement-partly-visible.md)
@@ -314,6 +316,7 @@
 - [A log that was missing before the first flush was not reported](bugs/disk-proofs/missing-log-unreported.md)
 - [No peer could vouch for a disk at a new address](bugs/disk-proofs/new-address-loses-voucher.md)
 - [Purged deletes returned from an old disk whose peers had been exchanged](bugs/disk-proofs/new-peers-forget-watermark.md)
+- [The old cells of an image withheld a restored node's new increments](bugs/disk-proofs/old-cells-withhold-restored-increments.md)
 - [An old disk served alone a range that had gained replicas](bugs/disk-proofs/old-disk-from-factor-one.md)
 - [An image that was restored with its marker served while its peers started](bugs/disk-proofs/old-disk-with-marker.md)
 - [After an accepted data loss, reads and snapshots trusted a replica that lacked rows](bugs/disk-proofs/overridden-replica-trusted-alone.md)
@@ -321,6 +324,7 @@
 - [A rebuild discarded intact rows for a source that lacked them](bugs/disk-proofs/rebuild-discards-for-incomplete-source.md)
 - [A rebuild discarded the only intact copy of a range](bugs/disk-proofs/rebuild-discards-intact-copy.md)
 - [A rebuild discarded the writes that a restored node had acknowledged](bugs/disk-proofs/rebuild-discards-restored-writes.md)
+- [A rebuild never ended during an upgrade](bugs/disk-proofs/rebuild-waits-for-former-release.md)
 - [Restarts beside another fault ended QUORUM](bugs/disk-proofs/restarts-beside-faults.md)
 - [The handover of a restored disk timed out beside a rebooted peer](bugs/disk-proofs/restored-handover-times-out.md)
 - [A restored node discarded the writes of ranges that had moved](bugs/disk-proofs/restored-node-discards-moved-ranges.md)

@@ -31,6 +31,7 @@ These writes are still lost:
 
 - Increments without a quorum, if the snapshot of the memory was taken between two of them on one cell. Both histories then continue that cell, and the greater version wins. No id can differ between them,
   since the machine's memory and disk are equal at the fork. A new cell for each such increment would end that, but grows without bound in an outage.
+  `keepsIncrementsOfBothHistoriesWhenMemorySnapshotIsBetweenRoundsWithoutQuorum` is expected to fail.
 - Those that are older than the grace period by then, or in a damaged range.
 
 ## All replicas together

@@ -9,6 +9,6 @@
 **Fix.** A move ends only after a pull of each departing replica. A whole replica that leaves without one hands over its unrepaired atoms before the discard, whether or not a rollback is known.
 A rule that waited for the marker's check would miss a machine that has resumed with its memory, and a node that has no range left for a peer to check.
 
-**Cost.** A node that restarts between that pull and the end of the move sends its unrepaired atoms again for nothing. Increments in such a range are handed over only within their write window, because the new replicas fold.
+**Cost.** A node that restarts between that pull and the end of the move sends its unrepaired atoms again for nothing. [Some old increments](old-cells-withhold-restored-increments.md#what-remains) in such a range are not handed over, because the new replicas fold.
 
 **Test.** `RestoredWritesTest.keepsWritesOfRangeThatHasMovedSinceTheImage`.

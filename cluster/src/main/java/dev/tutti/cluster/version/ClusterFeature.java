@@ -8,6 +8,8 @@ package dev.tutti.cluster.version;
 public enum ClusterFeature {
     /** A removal or replacement records a {@link dev.tutti.cluster.metadata.HandoverPeriod}. */
     HANDOVER_PERIODS(6),
+    /** Every node writes the handover of a member's rolled-back disk at ONE. */
+    HANDOVERS_OF_MEMBERS(6),
     /** Statement records beyond their limit raise a floor of their own keyspace, and not that of the cluster. */
     KEYSPACE_FLOORS(6),
     /** A coordinator relays the pull of a read repair between two replicas that have no link. */

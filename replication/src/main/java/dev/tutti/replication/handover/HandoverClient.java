@@ -19,7 +19,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -68,7 +67,28 @@ final class HandoverClient {
 
     private String lastFailure = "no other member or seed is known";
 
+    /** Sends to the other members and the seeds. */
     HandoverClient(EventLoop loop, Rpc rpc, ClusterMetadata metadata, long diskId, NodeSettings settings) {
+        this(
+                loop,
+                rpc,
+                metadata,
+                diskId,
+                settings,
+                Stream.concat(metadata.getNodes().stream().map(NodeInfo::address), settings.cluster().seeds().stream())
+                        .distinct()
+                        .filter(address ->
+                                !address.equals(rpc.getLocalEndpoint().address()))
+                        .toList());
+    }
+
+    HandoverClient(
+            EventLoop loop,
+            Rpc rpc,
+            ClusterMetadata metadata,
+            long diskId,
+            NodeSettings settings,
+            List<String> receiverAddresses) {
         this.loop = loop;
         this.rpc = rpc;
         this.metadata = metadata;
@@ -76,11 +96,7 @@ final class HandoverClient {
         intervalNanos = settings.cluster().probeInterval().toNanos();
         callTimeoutNanos =
                 BulkWriter.computeTimeoutNanos(settings.request().timeout().toNanos());
-        addresses = Stream.concat(
-                        metadata.getNodes().stream().map(NodeInfo::address), settings.cluster().seeds().stream())
-                .distinct()
-                .filter(address -> !address.equals(rpc.getLocalEndpoint().address()))
-                .collect(Collectors.toCollection(ArrayList::new));
+        addresses = new ArrayList<>(receiverAddresses);
         Collections.shuffle(addresses, loop.getRandom());
     }
 

@@ -19,6 +19,7 @@ import dev.tutti.replication.handover.HandoverProtocol.Request;
 import dev.tutti.replication.handover.HandoverProtocol.Response;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.counter.CounterCells;
+import dev.tutti.replication.request.counter.LateCounterRows;
 import dev.tutti.replication.request.dispatch.ShardRouter;
 import dev.tutti.replication.request.write.BatchWriteMode;
 import dev.tutti.replication.request.write.DeliveryTracker;
@@ -104,10 +105,6 @@ public final class HandoverReceiver {
         long completeHlcTime = period == null || watermark == null
                 ? BatchWriteMode.NO_HLC_TIME
                 : Math.min(watermark, period.startMicros() - maxOffsetMicros);
-        if (Math.max(minTimestamp, completeHlcTime) <= refusedTimestamp) {
-            refusedTimestamps.put(table.id(), refusedTimestamp);
-            return CompletableFuture.completedFuture(Outcome.BACKDATED);
-        }
         NodeInfo member = metadata.getNodes().stream()
                 .filter(node -> node.diskId() == request.diskId())
                 .findFirst()
@@ -118,17 +115,32 @@ public final class HandoverReceiver {
                                 table.keyspaceId(),
                                 Tokens.getRange(partition.key().token(), metadata.getRangeCount()))
                         .isMember(member.id());
+        var mode = BatchWriteMode.createHandover(completeHlcTime, tracker);
+        // A member that rebuilds cannot acknowledge, and had promised only one copy of a write that no other replica
+        // has.
+        BulkWriter.Sender sender = (mutation, time, dependency, consistency, callback) -> router.writeForBatch(
+                mutation, time, dependency, member != null ? ConsistencyLevel.ONE : consistency, mode, callback);
+        // A rolled-back disk has the old cells of its image beside those that it has opened since.
+        long foldableTimestamp = isFromReplica ? Long.MIN_VALUE : getHlcTimeBound() - policy.writeWindowMicros();
+        if (member != null
+                && table.hasCounters()
+                && request.recipientIds() == null
+                && minTimestamp <= Math.max(refusedTimestamp, foldableTimestamp)) {
+            byte[] rows = LateCounterRows.selectAtoms(partition.rows(), refusedTimestamp, foldableTimestamp);
+            return rows.length == 0
+                    ? CompletableFuture.completedFuture(Outcome.BACKDATED)
+                    : writer.write(new Mutation(partition.key(), rows), sender).thenApply(_ -> Outcome.BACKDATED);
+        }
+        if (Math.max(minTimestamp, completeHlcTime) <= refusedTimestamp) {
+            refusedTimestamps.put(table.id(), refusedTimestamp);
+            return CompletableFuture.completedFuture(Outcome.BACKDATED);
+        }
         long maxHlcTime = !isFromReplica && table.hasCounters()
                 ? findCounterDeadline(policy, period, partition, minTimestamp)
                 : Long.MAX_VALUE;
         if (getHlcTimeBound() > maxHlcTime || hasUnorderedCounterDelete(metadata, table, period, partition)) {
             return CompletableFuture.completedFuture(Outcome.BACKDATED);
         }
-        var mode = BatchWriteMode.createHandover(completeHlcTime, tracker);
-        // A member that rebuilds cannot acknowledge, and had promised only one copy of a write that no other replica
-        // has.
-        BulkWriter.Sender sender = (mutation, time, dependency, consistency, callback) -> router.writeForBatch(
-                mutation, time, dependency, member != null ? ConsistencyLevel.ONE : consistency, mode, callback);
         return writer.write(partition, sender)
                 .thenApply(_ -> getHlcTimeBound() > maxHlcTime ? Outcome.BACKDATED : Outcome.WRITTEN);
     }

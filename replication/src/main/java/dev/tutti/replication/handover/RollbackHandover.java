@@ -3,6 +3,7 @@ package dev.tutti.replication.handover;
 import dev.tutti.cluster.ClusterService;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.Rpc;
 import dev.tutti.replication.NodeSettings;
@@ -34,7 +35,16 @@ public record RollbackHandover(
             return CompletableFuture.completedFuture(null);
         }
         long diskId = metadata.requireNode(cluster.getLocalNodeId()).diskId();
-        var client = new HandoverClient(loop, rpc, metadata, diskId, settings);
+        // A receiver of protocol version 5 writes at QUORUM, which may need the replica that waits for this handover.
+        HandoverClient client = metadata.isEnabled(ClusterFeature.HANDOVERS_OF_MEMBERS)
+                ? new HandoverClient(loop, rpc, metadata, diskId, settings)
+                : new HandoverClient(
+                        loop,
+                        rpc,
+                        metadata,
+                        diskId,
+                        settings,
+                        List.of(rpc.getLocalEndpoint().address()));
         var selection = new UnrepairedScan.Selection(
                 tableIds, () -> Map.of(keyspaceId, new StoredWatermarks(watermarks.clone(), new BitSet())));
         var handover = new ShardHandover(loop, loop, storage, pendingRanges, selection, client);

@@ -179,9 +179,13 @@ final class CounterDeletion {
         return requestTimestamp + lagMicros / maxLagMicros * maxLagMicros;
     }
 
-    /** Returns whether the request began before an equal delete was written, which has left no cell. */
+    /**
+     * Returns whether the request began before an equal delete was written, which has left no cell. A request whose attempts share
+     * their timestamp must store it, so that later cells are opened above its late attempts.
+     */
     private boolean repeatsPreviousDelete() {
-        return previousTimestamp < requestTimestamp
+        return !attemptsShareTimestamp
+                && previousTimestamp < requestTimestamp
                 && requestTimestamp <= previousWriteMicros
                 && mayHaveSpeculativeAttempt(previousTimestamp, requestTimestamp)
                 && Math.max(maxCellTimestamp, maxTombstone) <= previousTimestamp;
@@ -209,7 +213,9 @@ final class CounterDeletion {
                 && !GracePolicy.isInFuture(maxTombstone, Math.max(wallMicros, requestTimestamp))) {
             return createRefusal("is not above that of a delete of some of its counters, " + maxTombstone);
         }
-        boolean mayBeSpeculative = !attemptsShareTimestamp
+        // During an upgrade, an earlier attempt may have lacked attemptsShareTimestamp and repeated the previous
+        // delete.
+        boolean mayBeSpeculative = (!attemptsShareTimestamp || timestamp <= previousWriteMicros)
                 && previousTimestamp != Atoms.NO_DELETION
                 && previousTimestamp < timestamp
                 && (timestamp < Math.max(previousTimestamp, previousWriteMicros) + MAX_RESPONSE_DELAY_MICROS

@@ -10,6 +10,7 @@ import dev.tutti.core.data.Tokens;
 import dev.tutti.replication.DiskOverride;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.simulator.Layouts;
+import dev.tutti.simulator.cluster.ClusterLayout;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.model.Atom;
@@ -17,6 +18,7 @@ import dev.tutti.simulator.model.Operation.Outcome;
 import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.simulator.statement.CqlClient;
 import dev.tutti.simulator.statement.FrontEnds;
+import dev.tutti.testkit.junit.ExpectedFailure;
 import dev.tutti.testkit.simulation.SimulatedDisk;
 import dev.tutti.testkit.simulation.SimulatedMachine;
 import java.time.Duration;
@@ -29,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A disk that was restored with its marker acknowledges writes, with HLC times below the watermark of its stopped peers. */
 class RestoredWritesTest {
     private static final int LONG_GRACE_SECONDS = 3_600;
+    private static final int COUNTER_KEY_COUNT = 20;
     private static final Duration LOST_PERIOD = Duration.ofSeconds(30);
 
     /** That of the handover: 300 probe intervals. */
@@ -72,14 +75,27 @@ class RestoredWritesTest {
         List<PartitionKey> keys =
                 IntStream.range(0, 20).mapToObj(scenario::createKey).toList();
 
-        restoreImageWithWrites(
-                keys,
-                () -> scenario.cluster.apply(new SchemaChange.AlterKeyspace(
-                        SimulatedCluster.KEYSPACE, SimulatedCluster.createReplication(2))));
+        restoreImageWithWrites(() -> keys.forEach(this::writeFirstValue), this::lowerReplicationFactor);
         scenario.simulation.runFor(LOST_PERIOD);
 
         assertThat(keys)
                 .allSatisfy(written -> assertThat(scenario.readAtAll(written)).containsExactly(1));
+    }
+
+    /** The drop filter stands for peers of the former release, whose writes at QUORUM would fail. */
+    @Test
+    void needsNoPeerToReceiveHandoverBeforeTheUpgrade() {
+        formCluster(Layouts.createFixedLayout(3, 2, LONG_GRACE_SECONDS).withMaxProtocolVersion(5));
+        restoreWithMarkerAfter(() -> {});
+        writeAlone(scenario.createValue(0, 1));
+        scenario.simulation
+                .getNetwork()
+                .setDropFilter(message -> message.getRpcMethod().equals("handover.write")
+                        && !message.target().address().equals(restored.getAddress()));
+
+        listPeers().forEach(SimulatedNode::start);
+
+        requireRebuildWith(1);
     }
 
     @Test
@@ -137,8 +153,7 @@ class RestoredWritesTest {
             trustVotes();
             int absentId = absent.getNodeId();
             absent.markRetired();
-            scenario.cluster.apply(
-                    new SchemaChange.AlterKeyspace(SimulatedCluster.KEYSPACE, SimulatedCluster.createReplication(2)));
+            lowerReplicationFactor();
             scenario.cluster.apply(new RingChange.RemoveNode(absentId, true));
         }
         scenario.simulation.runFor(PROGRESS_TIMEOUT.multipliedBy(2).plusSeconds(20));
@@ -180,20 +195,17 @@ class RestoredWritesTest {
     void keepsWritesOfMachineThatRebootsBeforeTheRollbackIsDetected() {
         formCluster(3, LONG_GRACE_SECONDS);
 
-        restoreImageWithWrites(List.of(key), () -> {});
+        restoreImageWithWrites(() -> writeFirstValue(key), () -> {});
 
         requireRebuildWith(1);
     }
 
     /** The peers know another history of the disk, which has lostStep, and in which their watermark passes the writes. */
-    private void restoreImageWithWrites(List<PartitionKey> keys, Runnable lostStep) {
+    private void restoreImageWithWrites(Runnable writeStep, Runnable lostStep) {
         SimulatedDisk disk = restored.getMachine().getDisk();
         SimulatedDisk.Image earlierImage = disk.createImage();
         scenario.isolateNode(restored);
-        for (PartitionKey written : keys) {
-            assertThat(scenario.write(restored, ConsistencyLevel.ONE, written, scenario.createValue(0, 1)))
-                    .isEqualTo(Outcome.ACKNOWLEDGED);
-        }
+        writeStep.run();
         SimulatedDisk.Image image = disk.createImage();
         restartFromImage(earlierImage);
         scenario.simulation.getNetwork().heal();
@@ -202,6 +214,16 @@ class RestoredWritesTest {
         scenario.converge();
         scenario.simulation.runFor(LOST_PERIOD);
         restartFromImage(image);
+    }
+
+    private void writeFirstValue(PartitionKey written) {
+        assertThat(scenario.write(restored, ConsistencyLevel.ONE, written, scenario.createValue(0, 1)))
+                .isEqualTo(Outcome.ACKNOWLEDGED);
+    }
+
+    private void lowerReplicationFactor() {
+        scenario.cluster.apply(
+                new SchemaChange.AlterKeyspace(SimulatedCluster.KEYSPACE, SimulatedCluster.createReplication(2)));
     }
 
     private void restartFromImage(SimulatedDisk.Image image) {
@@ -231,12 +253,7 @@ class RestoredWritesTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 40})
     void keepsIncrementsThatOnlyRestoredDiskHas(int secondsAlone) {
-        formCluster(3, LONG_GRACE_SECONDS);
-        var frontEnds = new FrontEnds(scenario.cluster);
-        scenario.executeStatement(
-                frontEnds.connect(restored, 0, FrontEnds.ADMINISTRATOR),
-                "CREATE TABLE music.plays (k int PRIMARY KEY, n counter)");
-        scenario.converge();
+        FrontEnds frontEnds = formClusterWithCounters(LONG_GRACE_SECONDS);
         restoreWithMarkerAfter(() -> {});
         CqlClient client = frontEnds.connect(restored, 0, FrontEnds.ADMINISTRATOR);
         String increment = "UPDATE music.plays SET n += 1 WHERE k = 1";
@@ -254,9 +271,81 @@ class RestoredWritesTest {
                 .containsExactly(1);
     }
 
+    @Test
+    void keepsOldIncrementsOfRangeThatHasMovedSinceTheImage() {
+        assertThat(restoreImageWithIncrementsOfMovedRanges("n += 1")).containsExactly(COUNTER_KEY_COUNT);
+    }
+
+    @Test
+    @ExpectedFailure("the acknowledged increments")
+    void keepsOldIncrementsOfSeveralCountersInRangeThatHasMovedSinceTheImage() {
+        assertThat(restoreImageWithIncrementsOfMovedRanges("n += 1, m += 1"))
+                .as("the acknowledged increments")
+                .containsExactly(COUNTER_KEY_COUNT);
+    }
+
+    /** Returns the total of the counters n. The increments are older than the write window when they are handed over. */
+    private List<Integer> restoreImageWithIncrementsOfMovedRanges(String assignments) {
+        FrontEnds frontEnds = formClusterWithCounters(LONG_GRACE_SECONDS);
+        restoreImageWithWrites(
+                () -> {
+                    scenario.simulation.runFor(Duration.ofSeconds(3));
+                    incrementAllKeys(frontEnds, ConsistencyLevel.ONE, assignments);
+                },
+                this::lowerReplicationFactor);
+        scenario.simulation.runFor(LOST_PERIOD);
+        return sumCounters(frontEnds);
+    }
+
+    /** The image has cells of the same counters above its watermark. */
+    @Test
+    void keepsRecentIncrementsBesideCellsFromBeforeTheGracePeriod() {
+        FrontEnds frontEnds = formClusterWithCounters(15);
+        incrementAllKeys(frontEnds, ConsistencyLevel.ALL, "n += 100, m += 100");
+        restoreWithMarkerAfter(() -> {});
+        incrementAllKeys(frontEnds, ConsistencyLevel.ONE, "n += 1, m += 1");
+
+        listPeers().forEach(SimulatedNode::start);
+        scenario.simulation.runFor(LOST_PERIOD);
+
+        assertThat(sumCounters(frontEnds)).containsExactly(101 * COUNTER_KEY_COUNT);
+    }
+
+    private FrontEnds formClusterWithCounters(int graceSeconds) {
+        formCluster(3, graceSeconds);
+        var frontEnds = new FrontEnds(scenario.cluster);
+        scenario.executeStatement(
+                frontEnds.connect(restored, 0, FrontEnds.ADMINISTRATOR),
+                "CREATE TABLE music.plays (k int PRIMARY KEY, n counter, m counter)");
+        scenario.converge();
+        return frontEnds;
+    }
+
+    private void incrementAllKeys(FrontEnds frontEnds, ConsistencyLevel consistency, String assignments) {
+        CqlClient client = frontEnds.connect(restored, 0, FrontEnds.ADMINISTRATOR);
+        IntStream.range(0, COUNTER_KEY_COUNT)
+                .mapToObj(index -> client.execute(
+                        consistency,
+                        "UPDATE music.plays SET " + assignments + " WHERE k = " + index,
+                        scenario.getTimestamp()))
+                .toList()
+                .forEach(response -> assertThat(
+                                scenario.simulation.await(response).message())
+                        .isEmpty());
+    }
+
+    private List<Integer> sumCounters(FrontEnds frontEnds) {
+        scenario.converge();
+        return scenario.executeStatement(
+                frontEnds.connect(restored, 0, FrontEnds.ADMINISTRATOR), "SELECT sum(n) FROM music.plays");
+    }
+
     private void formCluster(int replicationFactor, int graceSeconds) {
-        scenario = new Scenario(
-                1, Layouts.createFixedLayout(3, replicationFactor, graceSeconds).withAcceptedDataLoss());
+        formCluster(Layouts.createFixedLayout(3, replicationFactor, graceSeconds));
+    }
+
+    private void formCluster(ClusterLayout layout) {
+        scenario = new Scenario(1, layout.withAcceptedDataLoss());
         key = scenario.createKey(0);
         int range = Tokens.getRange(
                 key.token(), scenario.cluster.getLatestMetadata().getRangeCount());

@@ -157,6 +157,21 @@ class CounterAtomicityTest extends CounterScenario {
                 .isEqualTo(total);
     }
 
+    /** Each delete needs one new cell of n. */
+    @Test
+    @ExpectedFailure("the opened cells")
+    void opensFewCellsOfStaticCounterBetweenDeletesOfRow() {
+        int deleteCount = 20;
+        for (int index = 0; index < deleteCount; index++) {
+            execute(third, QUORUM, "DELETE FROM music.plays" + ROW);
+            execute(third, QUORUM, "UPDATE music.plays SET n += 1, total += 1" + ROW);
+        }
+
+        assertThat(sumStatistics(CounterStatistics::openedCellCount) - deleteCount)
+                .as("the opened cells")
+                .isLessThan(5);
+    }
+
     private void deleteWithFastClock(String delete) {
         CqlResponse response =
                 scenario.simulation.await(send(first, QUORUM, delete, scenario.getTimestamp() + 500_000));

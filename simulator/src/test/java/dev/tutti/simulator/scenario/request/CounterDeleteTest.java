@@ -157,6 +157,30 @@ class CounterDeleteTest extends CounterScenario {
         assertThat(readConverged()).containsExactly(2);
     }
 
+    /** During an upgrade, the coordinator of the first attempt may not yet treat the driver differently from others. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsIncrementWhenAttemptOfOverlappingDeleteSharesItsTimestampAndIsLate(boolean isUpgrading) {
+        CqlClient client = frontEnds.connect(second, 0, FrontEnds.ADMINISTRATOR, "DataStax Python Driver");
+        long timestamp = scenario.getTimestamp();
+        scenario.simulation.runFor(Duration.ofMillis(100));
+        assertThat(awaitError(client.execute(QUORUM, DELETE, timestamp - 1_000)))
+                .isEmpty();
+        assertThat(awaitError(
+                        isUpgrading
+                                ? send(second, QUORUM, DELETE, timestamp)
+                                : client.execute(QUORUM, DELETE, timestamp)))
+                .isEmpty();
+        // The increment's client lags, so only a stored timestamp can protect it outside an upgrade.
+        assertThat(awaitError(
+                        send(first, QUORUM, formatIncrement(2), isUpgrading ? scenario.getTimestamp() : timestamp - 1)))
+                .isEmpty();
+
+        var _ = awaitError(client.execute(QUORUM, DELETE, timestamp));
+
+        assertThat(readConverged()).containsExactly(2);
+    }
+
     @Test
     void keepsIncrementThatRacesWithSpeculativeAttempt() {
         long timestamp = scenario.getTimestamp();
