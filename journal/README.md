@@ -410,6 +410,7 @@
 - [One slow survivor made healthy nodes refuse requests for other ranges](bugs/limits/slow-survivor-fails-other-ranges.md)
 - [Large values stopped a node with a small heap](bugs/limits/small-heap-hostile-load.md)
 - [A paused rack blocked the messages between the other replicas](bugs/limits/stalled-peer-frames.md)
+- [Clients that read slowly hung a shard for good](bugs/limits/stalled-sockets-hang-shard.md)
 - [A client that stopped within a request made other clients' writes fail](bugs/limits/stalled-upload.md)
 - [Cached plans took many times the limit of the statement caches](bugs/limits/statement-cache-weight.md)
 - [A bound set of 12 MB exhausted a heap of 1 GiB](bugs/limits/tuple-key-expansion.md)
@@ -545,6 +546,7 @@
 - [Other users of the machine could read the roles' password hashes](bugs/security/readable-password-hashes.md)
 - [A node reloaded the certificate of another node](bugs/security/reload-foreign-certificate.md)
 - [The first attempt of a retried `GRANT` undid a later `REVOKE`](bugs/security/retried-grant-undoes-revoke.md)
+- [A revocation succeeded while a hung disk was still storing the grant](bugs/security/revocation-of-unstored-grant.md)
 - [A dropped role received schema events, and refusals named internal rights](bugs/security/role-events-and-permission-names.md)
 - [A role without rights kept the administrator from shutting it out](bugs/security/role-prevents-own-removal.md)
 - [A client without a login made the logins of others fail](bugs/security/strangers-fail-logins.md)

@@ -102,11 +102,10 @@ public final class MetadataLease {
 
     /** Returns whether this node plans no statement by a schema or roles from before epoch, even after a reboot. */
     boolean tryRefuseUntil(long epoch) {
-        ClusterMetadata head = context.log().getHead();
-        if (head.getEpoch() < epoch) {
+        if (context.log().getHeadEpoch() < epoch) {
             return false;
         }
-        if (head.hasSameSchemaAndRoles(context.getMetadata())) {
+        if (context.log().hasStoredSchemaAndRoles()) {
             return true;
         }
         // An expired lease is renewed only once the node plans by the schema and roles of the head.
@@ -210,7 +209,7 @@ public final class MetadataLease {
         }
         expiryNanos = lastTickNanos + context.toNanos(LEASE_INTERVALS);
         isRefusing = false;
-        if (context.log().getHead().hasSameSchemaAndRoles(context.getMetadata())) {
+        if (context.log().hasStoredSchemaAndRoles()) {
             refusal.setEpoch(0);
         }
         CompletableFuture<Boolean> completedRenewal = renewal;

@@ -59,6 +59,10 @@ public final class MetadataLog {
     private final CompletableFuture<ClusterMetadata> exclusion = new CompletableFuture<>();
     private ClusterMetadata head;
     private byte[] encodedHead;
+
+    /** The latest head of this process whose schema or roles differed from those of the head before it, or 0. */
+    private long lastChangeEpoch;
+
     private CompletableFuture<Void> headPublication = CompletableFuture.completedFuture(null);
 
     /** @param encodedSnapshot the content of file */
@@ -86,6 +90,14 @@ public final class MetadataLog {
 
     public ClusterMetadata getHead() {
         return head;
+    }
+
+    /**
+     * Returns whether the disk has the head's schema and roles, and no pending write has others. Equal roles at the
+     * published epoch do not suffice, because a GRANT that has been revoked since may still be on its way to the disk.
+     */
+    boolean hasStoredSchemaAndRoles() {
+        return lastChangeEpoch <= published.getEpoch();
     }
 
     /** See {@link dev.tutti.cluster.ClusterService#getPlanningView}. */
@@ -247,6 +259,9 @@ public final class MetadataLog {
     }
 
     private void setHead(ClusterMetadata metadata, byte[] encoded) {
+        if (!metadata.hasSameSchemaAndRoles(head)) {
+            lastChangeEpoch = metadata.getEpoch();
+        }
         head = metadata;
         encodedHead = encoded;
         advancePlanningEpoch();

@@ -303,6 +303,7 @@ final class ClientSocket extends SocketHandler implements ClientChannel {
     }
 
     private void cancelStallTimeout() {
+        buffers.stalledSockets.remove(this);
         if (stallTimeout != null) {
             stallTimeout.cancel();
             stallTimeout = null;

@@ -19,6 +19,7 @@ import dev.tutti.server.security.Tls;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.lang.ref.WeakReference;
 import java.net.Socket;
 import java.net.SocketException;
 import java.util.Collections;
@@ -51,12 +52,14 @@ class ClientListenerTest {
     /** Echoes its input. A connection is ready once it has sent anything. */
     private static final class EchoService implements CqlService {
         final List<Integer> shardIndexes = new CopyOnWriteArrayList<>();
+        final List<WeakReference<ClientChannel>> channels = new CopyOnWriteArrayList<>();
         final AtomicLong receivedBytes = new AtomicLong();
         volatile boolean isExpectedToLeave;
 
         @Override
         public CqlConnection openConnection(int shardIndex, ClientChannel channel) {
             shardIndexes.add(shardIndex);
+            channels.add(new WeakReference<>(channel));
             return new CqlConnection() {
                 private boolean isReady;
                 private int partialRequestBytes;
@@ -261,6 +264,19 @@ class ClientListenerTest {
 
         waitUntil(() -> listener.getConnectionCount() == 1);
         assertEchoes(idle);
+    }
+
+    /** The search for stalled sockets would otherwise find the closed one without end, once buffers are short. */
+    @Test
+    void forgetsAStalledSocketOnceItIsClosed() throws IOException {
+        listen(LONG_TIMEOUT_NANOS, SHORT_TIMEOUT_NANOS);
+
+        writeUntilClosed(connect());
+
+        waitUntil(() -> {
+            System.gc();
+            return service.channels.getFirst().refersTo(null);
+        });
     }
 
     @Test

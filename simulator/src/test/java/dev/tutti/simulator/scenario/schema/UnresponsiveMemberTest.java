@@ -255,6 +255,21 @@ class UnresponsiveMemberTest {
         requireSuccess(coordinator, change);
     }
 
+    /** The member's disk may still store the epoch of the grant, and lose power before the next. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            GRANT SELECT ON KEYSPACE music TO player | REVOKE SELECT ON KEYSPACE music FROM player
+            CREATE ROLE guest | DROP ROLE guest
+            """)
+    void reportsNoRevocationWhileMemberIsStillStoringTheGrant(String grant, String revocation) {
+        startCluster(3, 3, false);
+        unresponsive.getProcess().stallDisk(Duration.ofSeconds(30).toNanos());
+        scenario.simulation.runFor(Duration.ofSeconds(5));
+        requireSuccess(first, grant);
+
+        assertThat(execute(first, revocation).error()).isEqualTo(ErrorCode.WRITE_TIMEOUT);
+    }
+
     /** The writer's clock is behind, so the order of the timestamps does not protect its write. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

@@ -1,0 +1,12 @@
+# Clients that read slowly hung a shard for good
+
+**Found by** a model-run tester. With 300 connections that each kept 300 reads of 20 kB in flight, and read 2 MB/s, two of four shards began to spin and never answered again.
+
+**Cause.** Nothing removed a socket from the set of stalled sockets. Once 70% of the socket buffers were in use, `ClientSocket.abortStalledSockets` took the same closed socket without end.
+The set also retained every closed socket that had ever had unsent output. The bug is in e44a114f, but a [lower bound on those buffers](native-memory-exceeds-limit.md) made it easy to reach.
+
+**Fix.** A socket leaves the set when its stall timeout is cancelled.
+
+**Cost.** None. But under that load the node now disconnects some clients that read steadily, which e44a114f served from a larger pool. Starting no further reads instead would be better, and was not built.
+
+**Test.** `ClientListenerTest.forgetsAStalledSocketOnceItIsClosed`. The disconnects have no test.
