@@ -426,6 +426,7 @@
 - [The simulator demanded a write that a handover had to withhold](bugs/membership/checker-assumed-raised-grace.md)
 - [A node in a crash loop was never excluded](bugs/membership/crash-loop-never-excluded.md)
 - [`decommission` waited forever after an early cancellation](bugs/membership/decommission-cancelled-early.md)
+- [A decommissioned node crashed in its handover](bugs/membership/decommission-crashes-handover.md)
 - [`decommission` succeeded while the node still held its ranges](bugs/membership/decommission-new-address.md)
 - [`decommission --host A B` removed A too](bugs/membership/decommission-removes-host.md)
 - [A delayed TRUNCATE deleted the later writes of a decommissioned node](bugs/membership/decommissioned-coordinator-truncate.md)

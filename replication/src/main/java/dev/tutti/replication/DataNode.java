@@ -306,6 +306,15 @@ public final class DataNode {
         return callOnShards(shard -> shard.context().convergence().waitUntilReadable());
     }
 
+    /** Like {@link ClusterService#getTermination}, but a decommissioned node first hands over the writes that only it may have. */
+    public CompletableFuture<Void> waitUntilTermination() {
+        return getCluster()
+                .getTermination()
+                .thenCompose(
+                        _ -> callOnShards(shard -> shard.context().convergence().waitUntilHandedOver()))
+                .thenRun(() -> {});
+    }
+
     /** Returns what the files of each shard hold of each table id. */
     public CompletableFuture<List<Map<Integer, TableSize>>> estimateTableSizes() {
         return callOnShards(shard -> shard.context().storageMaintenance().estimateTableSizes());

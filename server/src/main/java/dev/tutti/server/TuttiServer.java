@@ -369,11 +369,11 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, StartupLis
         heapTuner.tuneHeap();
         var backups = new BackupSchedule(configuration.backup(), stack.getControlLoop(), services.dataNode());
         member = new Member(services, monitor, backups);
-        var _ = cluster.getTermination().whenComplete((_, failure) -> {
+        var _ = services.dataNode().waitUntilTermination().whenComplete((_, failure) -> {
             if (failure == null) {
                 Thread.startVirtualThread(this::stopAfterDecommission);
             } else {
-                stopSignal.reportFailure(failure);
+                stopSignal.reportFailure(Futures.unwrap(failure));
             }
         });
         CompletableFuture<?> readability = services.dataNode().waitUntilReadable();

@@ -68,6 +68,7 @@ public final class Convergence {
     private final ReplicaTable table;
     private final PairWatermarkStore pairWatermarks;
     private final RollbackDetector rollbacks;
+    private final RestoredWrites restoredWrites;
     private final ReplicaEligibility eligibility;
     private final NodeDisk disk;
     private final RackObservers rackObservers;
@@ -115,7 +116,7 @@ public final class Convergence {
         context = new ConvergenceContext(settings, transfer, cluster, metadataView);
 
         table = new ReplicaTable(context, disk.getShardCount());
-        var restoredWrites = new RestoredWrites(context, table, store, restoredWriteSender);
+        restoredWrites = new RestoredWrites(context, table, store, restoredWriteSender);
         rollbacks = new RollbackDetector(context, table, store, disk, restoredWrites);
         eligibility = new ReplicaEligibility(table, rollbacks);
 
@@ -223,6 +224,11 @@ public final class Convergence {
         CompletableFuture<Void> result = waiters.waitUntilReadable();
         requestProgress();
         return result;
+    }
+
+    /** See {@link RestoredWrites#waitUntilHandedOver}. */
+    public CompletableFuture<Void> waitUntilHandedOver() {
+        return restoredWrites.waitUntilHandedOver();
     }
 
     /** Applies the shard's current metadata. Call it in the task that publishes the metadata to the request path. */

@@ -2,6 +2,7 @@ package dev.tutti.replication.handover;
 
 import dev.tutti.cluster.ClusterService;
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.runtime.EventLoop;
@@ -34,9 +35,11 @@ public record RollbackHandover(
             pendingRanges.clear();
             return CompletableFuture.completedFuture(null);
         }
-        long diskId = metadata.requireNode(cluster.getLocalNodeId()).diskId();
+        // A decommissioned node is no longer in the metadata, and has no handover period that its disk id could select.
+        NodeInfo localNode = metadata.getNode(cluster.getLocalNodeId());
+        long diskId = localNode == null ? 0 : localNode.diskId();
         // A receiver of protocol version 5 writes at QUORUM, which may need the replica that waits for this handover.
-        HandoverClient client = metadata.isEnabled(ClusterFeature.HANDOVERS_OF_MEMBERS)
+        HandoverClient client = localNode == null || metadata.isEnabled(ClusterFeature.HANDOVERS_OF_MEMBERS)
                 ? new HandoverClient(loop, rpc, metadata, diskId, settings)
                 : new HandoverClient(
                         loop,

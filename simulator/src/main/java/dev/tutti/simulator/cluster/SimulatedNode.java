@@ -281,7 +281,7 @@ public final class SimulatedNode implements StartupListener {
                 .requireSuccess(startedNode
                         .waitUntilReadable()
                         .thenRun(() -> startedNode.getCluster().setLocalStatus(NodeStatus.SERVING)));
-        return startedNode.getCluster().getTermination();
+        return startedNode.waitUntilTermination();
     }
 
     private void exit(@Nullable Throwable failure) {

@@ -116,6 +116,17 @@ public final class RestoredWrites {
         return watermarks != null && watermarks[range] != NO_WHOLE_REPLICA;
     }
 
+    /** Completes once no range has atoms that are yet to be handed over. */
+    public CompletableFuture<Void> waitUntilHandedOver() {
+        return Futures.repeatWhile(
+                context.loop(),
+                () -> watermarksByKeyspaceId.isEmpty()
+                        ? CompletableFuture.completedFuture(false)
+                        : context.loop()
+                                .delay(context.settings().getTickNanos())
+                                .thenApply(_ -> true));
+    }
+
     /** Returns whether the range may be discarded. If not, {@link #startNextHandover} will hand it over. */
     boolean requestDiscard(int keyspaceId, int range) {
         if (!isPending(keyspaceId, range)) {

@@ -99,6 +99,23 @@ class RestoredWritesTest {
     }
 
     @Test
+    void keepsWritesOfNodeThatIsDecommissionedBeforeItsHandover() {
+        formCluster(2, LONG_GRACE_SECONDS);
+        int restoredId = restored.getNodeId();
+        restoreImageWithWrites(() -> writeFirstValue(key), () -> {});
+        dropHandoverWrites();
+        scenario.simulation.runFor(Duration.ofSeconds(10));
+        scenario.cluster.apply(new RingChange.Decommission(restoredId));
+        scenario.simulation.runUntil(() -> scenario.cluster.getLatestMetadata().getNode(restoredId) == null);
+        scenario.simulation.runFor(PROGRESS_TIMEOUT.plusSeconds(10));
+
+        scenario.simulation.getNetwork().setDropFilter(_ -> false);
+        scenario.simulation.runUntil(() -> !restored.isServing());
+
+        assertThat(scenario.readAtAll(key)).containsExactly(1);
+    }
+
+    @Test
     void resumesHandoverAfterPowerLoss() {
         formCluster(3, LONG_GRACE_SECONDS);
         restoreWithMarkerAfter(() -> {});
