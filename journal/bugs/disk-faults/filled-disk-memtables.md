@@ -22,4 +22,8 @@ half a segment stays free. Their flush waits for space, and the log is not recyc
 
 **Still open.** Further deletes are refused, and none frees space before the program stops. A larger allowance would let the flush take the space that the next compaction needs.
 
+**Failed attempt.** Without the allowance, only the allocated log limits the deletes. With segments of 32 KiB, a shard then admitted 161 or 316 deletes instead of 110, and they freed no space either.
+A burst of 1,000 was admitted whole, but only because the log's free space does not count the writes that are queued for it. No design can admit deletes without limit: each must be durable,
+and the node holds a fixed number of blocks. Freeing blocks without first taking any needs compaction into preallocated files, which changes their layout.
+
 **Tests.** `FullDiskRecoveryTest.admitsDeletesAfter...`, `admitsBoundedDeletesAfter...` and `completesFlushThatWaitsForSpaceAfterDrop`; `StandbyFilesTest`.

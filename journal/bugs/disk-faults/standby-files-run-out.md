@@ -20,4 +20,13 @@ to the next power of two from twice its size. So the metadata can double while t
 
 **Still open.** A file that more than doubles beyond 1 MiB on a full disk. `StandbyFilesKnownIssuesTest.replacesFileThatOutgrowsStandbyFiles` is an expected failure.
 
+No fix was found that keeps the stored format. While another program takes every freed block, the node can write only into blocks that it holds, and ext4 and tmpfs move no block between files without freeing it.
+These options were rejected on reading:
+
+| Option | Reason |
+|---|---|
+| Let a standby file grow, or delete some to grow another | It passes the test, whose disk has space, but needs a free block. Once the other program stops, the spare files provide those anyway |
+| Size the standby files for the largest metadata | That is 1/24 of the heap, stored twice, in a file and its replacement: at least 1.3 GiB with a heap of 8 GiB, and 683 MiB written per change on a full disk |
+| Spread the content over several standby files, or compress it | Both change the stored format, and only raise the limit |
+
 **Tests.** `StandbyFilesTest.replacesGrowingFilesWithoutChangingTheSizeOfAny` and `replacesFileThatOutgrowsInitialStandbyFiles`.

@@ -11,6 +11,9 @@ reservation until its last page. Other pulls of large rows give up after 2.5 s, 
 
 **Failed attempt.** Exempting all repair from the background scheduler gave a lag of 49 s, so pacing is not the cause.
 
+**Second failed attempt.** A wait for memory of eight timeouts, instead of half of one, passed the expected failure, but only because the test opens its session without an RPC. A peer abandons that call
+after one timeout, so the source would reserve for nobody. The second pull also still started only after the slow one had ended.
+
 **Partial fix.** A third of each transfer pool is now kept for reservations up to 8 MiB, which covers values up to about 800 KiB. They no longer wait for a transfer of large rows. Each shard can exceed
 its part of either pool by one such reservation. A pull whose files or memtables hold a larger value still waits, even if that value is outside its scope.
 

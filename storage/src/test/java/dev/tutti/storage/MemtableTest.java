@@ -29,6 +29,23 @@ class MemtableTest {
     private final Memtable memtable = new Memtable(SETTINGS);
 
     @Test
+    void countsVersionsThatScanPinsBeyondItsLimitUntilItEnds() {
+        int valueBytes = 600_000;
+        for (int partition = 0; partition < 3; partition++) {
+            memtable.apply(createInsert(createKey(partition), 0, 10, new byte[valueBytes]));
+        }
+        MemtableScan scan = memtable.openBoundedScan(KeySelection.selectTables(null, RANGE_COUNT), 1_000_000);
+        for (int partition = 0; partition < 3; partition++) {
+            memtable.apply(createInsert(createKey(partition), 0, 20, new byte[valueBytes]));
+        }
+        assertThat(memtable.getSizeBytes()).isGreaterThan(6L * valueBytes - 1_000_000);
+
+        scan.releaseMemtable();
+
+        assertThat(memtable.getSizeBytes()).isBetween(3L * valueBytes, 3L * valueBytes + 10_000);
+    }
+
+    @Test
     void returnsMergedRowsOfEveryPartition() {
         var random = new SplittableRandom(1);
         var merger = new RowMerger();

@@ -86,6 +86,40 @@ class ScanAcrossFlushTest {
         assertThat(EngineFixture.drainScanner(scanner)).hasSize(rangeKeys.size() - 1);
     }
 
+    /** A scanner reserves nothing for a range below 4 MiB. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 80})
+    void retainsNoMoreThanReservedOfPartitionThatGrowsBeforeScanReachesIt(int initialRowCount) throws StorageException {
+        int valueBytes = 64 << 10;
+        IntStream.range(0, initialRowCount).forEach(row -> writeValue(keys.getFirst(), row, valueBytes));
+        try (PartitionScanner scanner = fixture.engine.openScanner(ALL_ATOMS)) {
+            IntStream.range(initialRowCount, 192).forEach(row -> writeValue(keys.getFirst(), row, valueBytes));
+            scanner.nextPartition();
+            fixture.await(fixture.engine.flush());
+
+            int rowCount = 0;
+            while (scanner.nextRow()) {
+                assertThat(scanner.getRow().copyKey()).isEqualTo(TestMutations.createRowKey(rowCount++));
+            }
+            assertThat(rowCount).isGreaterThanOrEqualTo(initialRowCount);
+            assertThat((long) rowCount * valueBytes)
+                    .as("retained bytes")
+                    .isLessThanOrEqualTo(Math.max(4 << 20, scanner.estimateMemoryBytes()));
+        }
+    }
+
+    @Test
+    void returnsEarlierWritesBesideOmittedLargeOnes() throws StorageException {
+        keys.stream().skip(10).forEach(key -> fixture.write(createInsert(key, 0, 10)));
+        SortedMap<PartitionKey, byte[]> expected = fixture.scanAll();
+        PartitionScanner scanner = fixture.engine.openScanner(ALL_ATOMS);
+
+        keys.subList(9, 11).forEach(key -> writeValue(key, 1, 5 << 20));
+
+        assertThat(EngineFixture.drainScanner(scanner)).containsExactlyEntriesOf(expected);
+        assertThat(fixture.scanAll().get(keys.get(9))).hasSizeGreaterThan(5 << 20);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 77, PARTITION_COUNT})
     void returnsSameRowsAfterFlushCompactionAndDiscard(int passedCount) throws StorageException {
@@ -108,6 +142,10 @@ class ScanAcrossFlushTest {
         fixture.simulation.runFor(Duration.ofSeconds(1));
 
         assertThat(EngineFixture.drainScanner(scanner)).containsExactlyEntriesOf(expected);
+    }
+
+    private void writeValue(PartitionKey key, int row, int valueBytes) {
+        fixture.write(createInsert(key, row, 10, new byte[valueBytes]));
     }
 
     private WeakReference<byte[]> writeLargeValue(PartitionKey key) {

@@ -86,14 +86,16 @@ class StorageKnownIssuesTest {
 
     @Test
     @ExpectedFailure("reservation of the scan")
-    void reservesPartitionThatGrowsBeforeScanReachesIt() throws StorageException {
+    void reservesValueThatIsWrittenAndFlushedBeforeScanReachesIt() throws StorageException {
         var fixture = new EngineFixture(1, LARGE_SETTINGS);
         var request = new ScanRequest(null, EngineFixture.ALL_RANGES, ScanRequest.ALL_HLC_TIMES, null);
         try (PartitionScanner scanner = fixture.engine.openScanner(request)) {
             long reservedBytes = scanner.estimateMemoryBytes();
-            IntStream.range(0, 128).forEach(row -> fixture.write(createInsert(KEY, row, 10, new byte[64 << 10])));
-            long retainedBytes = scanner.nextPartition() ? 8 << 20 : 0;
+            fixture.write(createInsert(KEY, 0, 10, new byte[8 << 20]));
             fixture.await(fixture.engine.flush());
+            long retainedBytes = scanner.nextPartition() && scanner.nextRow()
+                    ? scanner.getRow().rowLength()
+                    : 0;
 
             assertThat(reservedBytes).as("reservation of the scan").isGreaterThanOrEqualTo(retainedBytes);
         }

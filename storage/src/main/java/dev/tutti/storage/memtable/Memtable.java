@@ -9,6 +9,7 @@ import dev.tutti.core.memory.Reusable;
 import dev.tutti.storage.StorageSettings;
 import dev.tutti.storage.rows.KeySelection;
 import dev.tutti.storage.rows.RowChunks;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -38,11 +39,16 @@ public final class Memtable {
     private final Reusable<AtomCursor> atoms = new Reusable<>(AtomCursor::new);
     private final Long2LongHashMap minTimestampsByTable = new Long2LongHashMap(Long.MAX_VALUE);
 
+    /** One for each open scan of {@link #openBoundedScan}. */
+    private final List<PinnedVersions> scanPins = new ArrayList<>();
+
     /** The size of each partition's key and first write. */
     private long insertedBytes;
 
     private long grownBytes;
     private long maxRangeBytes;
+    private long excessPinnedBytes;
+    private int maxTreeBytes;
     private int maxValueBytes;
     private long maxAppliedHlcTime = Long.MIN_VALUE;
 
@@ -60,6 +66,7 @@ public final class Memtable {
         if (rows.length == 0) {
             return Long.MIN_VALUE;
         }
+        pinVersions(key, rows.length);
         RowTreeEditor editor = editors.get();
         long previousGrownBytes = editor.getGrownBytes();
         long maxHlcTime = recordTimes(key.tableId(), rows, atoms.get());
@@ -68,8 +75,26 @@ public final class Memtable {
         grownBytes += editor.getGrownBytes() - previousGrownBytes;
         table.sizeBytes += getSizeBytes() - previousSizeBytes;
         maxRangeBytes = Math.max(maxRangeBytes, table.sizeBytes);
+        maxTreeBytes = Math.max(maxTreeBytes, editor.getMaxTreeBytes());
         maxAppliedHlcTime = Math.max(maxAppliedHlcTime, maxHlcTime);
         return maxHlcTime;
+    }
+
+    private void pinVersions(PartitionKey key, int writeBytes) {
+        for (int index = 0; index < scanPins.size(); index++) {
+            PinnedVersions pins = scanPins.get(index);
+            if (pins.isLimitExceededBy((long) maxTreeBytes + writeBytes)) {
+                excessPinnedBytes -= pins.getExcessBytes();
+                pins.pinBeforeWrite(key, findPartition(key), writeBytes);
+                excessPinnedBytes += pins.getExcessBytes();
+            }
+        }
+    }
+
+    void removePins(PinnedVersions pins) {
+        scanPins.remove(pins);
+        excessPinnedBytes -= pins.getExcessBytes();
+        pins.clear();
     }
 
     /** Returns the table of the range. */
@@ -182,7 +207,7 @@ public final class Memtable {
 
     /** Returns the estimated heap use. */
     public long getSizeBytes() {
-        return insertedBytes + grownBytes + arena.getObsoleteBytes();
+        return insertedBytes + grownBytes + arena.getObsoleteBytes() + excessPinnedBytes;
     }
 
     /**
@@ -210,7 +235,17 @@ public final class Memtable {
 
     /** Lazily returns the partitions that may have a selected atom, with atoms of any HLC time. */
     public MemtableScan scan(KeySelection selection) {
-        return new MemtableScan(this, selection);
+        return new MemtableScan(this, selection, null);
+    }
+
+    /**
+     * Like {@link #scan}, but omits the later writes that would make a partition exceed maxPartitionBytes, and those after
+     * them. Call it on the loop, and end the scan with {@link MemtableScan#releaseMemtable}.
+     */
+    public MemtableScan openBoundedScan(KeySelection selection, long maxPartitionBytes) {
+        var pins = new PinnedVersions(selection, maxPartitionBytes);
+        scanPins.add(pins);
+        return new MemtableScan(this, selection, pins);
     }
 
     @Nullable

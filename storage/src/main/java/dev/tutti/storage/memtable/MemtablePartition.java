@@ -75,6 +75,11 @@ record MemtablePartition(
         return new MemtablePartition(Arrays.copyOf(head, rowsStart), editor.createTree(rows));
     }
 
+    /** Returns the estimated heap use. */
+    long getSizeBytes() {
+        return (long) end - start + (tree == null ? 0 : tree.sizeBytes());
+    }
+
     RowChunks openChunks() {
         return tree == null ? new SingleChunk(array, getRowsStart(), end) : tree.openChunks();
     }

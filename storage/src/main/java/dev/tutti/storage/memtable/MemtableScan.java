@@ -22,6 +22,7 @@ public final class MemtableScan implements PartitionIterator {
 
     private volatile @Nullable Memtable retainedMemtable;
     private final KeySelection selection;
+    private final @Nullable PinnedVersions pins;
     private final RowCursor row = new RowCursor();
 
     /** For each table, the ranges in which it has partitions that are not sorted yet. */
@@ -36,7 +37,8 @@ public final class MemtableScan implements PartitionIterator {
     /** Never read. It keeps the compiler from removing the loads of {@link #sortNextRange}. */
     int prefetchSink;
 
-    MemtableScan(Memtable memtable, KeySelection selection) {
+    MemtableScan(Memtable memtable, KeySelection selection, @Nullable PinnedVersions pins) {
+        this.pins = pins;
         retainedMemtable = memtable;
         this.selection = selection;
     }
@@ -45,10 +47,14 @@ public final class MemtableScan implements PartitionIterator {
         return memtable.equals(retainedMemtable);
     }
 
-    /** Ends the scan early, after its current partition. May be called during a move on another thread. */
+    /** Ends the scan early, after its current partition. Call it on the loop; a move may run on another thread. */
     public void releaseMemtable() {
+        Memtable memtable = retainedMemtable;
         retainedMemtable = null;
         sortedEntries = List.of();
+        if (memtable != null && pins != null) {
+            memtable.removePins(pins);
+        }
     }
 
     @Override
@@ -105,8 +111,9 @@ public final class MemtableScan implements PartitionIterator {
         var entries = new ArrayList<Entry>(candidates.size());
         for (MemtablePartition candidate : candidates) {
             PartitionKey key = candidate.copyKey(tableId);
-            if (selection.includes(key)) {
-                entries.add(new Entry(key, candidate));
+            MemtablePartition version = pins == null ? candidate : pins.selectVersion(key, candidate);
+            if (version != null && selection.includes(key)) {
+                entries.add(new Entry(key, version));
             }
         }
         entries.sort((first, second) -> second.key().compareTo(first.key()));

@@ -15,8 +15,15 @@ import org.jspecify.annotations.Nullable;
  *     load it
  * @param children null for a leaf
  * @param hasFragments in a root, whether any row is split. A leaf holds at most one fragment of a row.
+ * @param sizeBytes in a root, the estimated heap use of the tree
  */
-record RowTree(byte[] firstLeaf, long startHigh, long startLow, RowTree @Nullable [] children, boolean hasFragments) {
+record RowTree(
+        byte[] firstLeaf,
+        long startHigh,
+        long startLow,
+        RowTree @Nullable [] children,
+        boolean hasFragments,
+        int sizeBytes) {
     static RowTree ofLeaf(byte[] rows) {
         var row = new RowCursor().reset(rows);
         row.next();
@@ -26,17 +33,31 @@ record RowTree(byte[] firstLeaf, long startHigh, long startLow, RowTree @Nullabl
                 Bytes.getPaddedLong(rows, row.keyOffset(), keyEnd),
                 Bytes.getPaddedLong(rows, row.keyOffset() + Long.BYTES, keyEnd),
                 null,
-                false);
+                false,
+                rows.length);
     }
 
     /** Takes ownership of children. */
     static RowTree ofChildren(RowTree[] children) {
         RowTree first = children[0];
-        return new RowTree(first.firstLeaf, first.startHigh, first.startLow, children, false);
+        return new RowTree(first.firstLeaf, first.startHigh, first.startLow, children, false, 0);
     }
 
     RowTree markFragments() {
-        return new RowTree(firstLeaf, startHigh, startLow, children, true);
+        return new RowTree(firstLeaf, startHigh, startLow, children, true, sizeBytes);
+    }
+
+    /** A leaf has its size already, so it is not copied. */
+    RowTree withSizeBytes(long byteCount) {
+        return children == null
+                ? this
+                : new RowTree(
+                        firstLeaf,
+                        startHigh,
+                        startLow,
+                        children,
+                        hasFragments,
+                        Math.clamp(byteCount, 0, Integer.MAX_VALUE));
     }
 
     /** Compares the subtree's start as {@link RowCursor#comparePosition} does, using probe as scratch space. */

@@ -37,6 +37,7 @@ final class RowTreeEditor {
     private boolean hasFragments;
 
     private long grownBytes;
+    private int maxTreeBytes;
 
     /** @param maxLeafBytes a longer leaf is split unless it has one row */
     RowTreeEditor(int maxLeafBytes, int minFragmentBytes) {
@@ -53,6 +54,11 @@ final class RowTreeEditor {
         return grownBytes;
     }
 
+    /** Returns the greatest size that an edited tree has had. */
+    int getMaxTreeBytes() {
+        return maxTreeBytes;
+    }
+
     boolean fitsLeaf(int rowsLength) {
         return rowsLength <= maxLeafBytes;
     }
@@ -67,11 +73,24 @@ final class RowTreeEditor {
     RowTree createTree(byte[] rows) {
         hasFragments = false;
         var leaves = new ArrayList<RowTree>();
+        long previousGrownBytes = grownBytes;
         splitLeaf(rows, leaves);
-        return createRoot(leaves);
+        return recordSize(createRoot(leaves), rows.length + grownBytes - previousGrownBytes);
     }
 
     RowTree mergeTree(RowTree root, byte[] rows) {
+        long previousGrownBytes = grownBytes;
+        RowTree merged = mergeIntoRoot(root, rows);
+        return recordSize(merged, root.sizeBytes() + grownBytes - previousGrownBytes);
+    }
+
+    private RowTree recordSize(RowTree root, long sizeBytes) {
+        RowTree result = root.withSizeBytes(sizeBytes);
+        maxTreeBytes = Math.max(maxTreeBytes, result.sizeBytes());
+        return result;
+    }
+
+    private RowTree mergeIntoRoot(RowTree root, byte[] rows) {
         hasFragments = root.hasFragments();
         if (hasFragments) {
             return mergeByCell(root, rows);

@@ -28,12 +28,18 @@ final class ReplaceableMemtableScan implements PartitionIterator {
 
     private @Nullable PartitionKey lastMemtableKey;
 
-    /** @param openLayer opens the scan of files that form one layer */
+    /**
+     * @param maxPartitionBytes see {@link Memtable#openBoundedScan}
+     * @param openLayer opens the scan of files that form one layer
+     */
     ReplaceableMemtableScan(
-            Memtable memtable, KeySelection selection, BiFunction<FileSet, KeySelection, PartitionIterator> openLayer) {
+            Memtable memtable,
+            KeySelection selection,
+            long maxPartitionBytes,
+            BiFunction<FileSet, KeySelection, PartitionIterator> openLayer) {
         this.selection = selection;
         this.openLayer = openLayer;
-        memtableScan = memtable.scan(selection);
+        memtableScan = memtable.openBoundedScan(selection, maxPartitionBytes);
         source = memtableScan;
     }
 
@@ -50,6 +56,14 @@ final class ReplaceableMemtableScan implements PartitionIterator {
         flushedFiles = files;
         scan.releaseMemtable();
         return true;
+    }
+
+    /** Call this on the loop, after the last move. */
+    void releaseMemtable() {
+        MemtableScan scan = memtableScan;
+        if (scan != null) {
+            scan.releaseMemtable();
+        }
     }
 
     @Override

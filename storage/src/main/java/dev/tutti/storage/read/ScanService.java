@@ -62,8 +62,9 @@ public final class ScanService {
                 damagedBlock -> loop.execute(() -> damage.reportBlock(damagedBlock)),
                 scannedBlockCount -> loop.execute(() -> {
                     blockCount += scannedBlockCount;
-                    catalog.unpin(
-                            Objects.requireNonNull(scansById.remove(scanId)).pinnedFiles());
+                    OpenScan scan = Objects.requireNonNull(scansById.remove(scanId));
+                    scan.scanner().releaseMemtables();
+                    catalog.unpin(scan.pinnedFiles());
                 }));
         scansById.put(scanId, new OpenScan(scanner, new ArrayList<>(files)));
         return scanner;

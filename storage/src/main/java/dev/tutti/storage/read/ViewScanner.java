@@ -80,7 +80,11 @@ final class ViewScanner implements PartitionScanner {
                 + memtables.stream().mapToLong(this::estimateMemtableBytes).sum();
         var sources = new ArrayList<PartitionIterator>(fileScans);
         memtableScans = memtables.stream()
-                .map(memtable -> new ReplaceableMemtableScan(memtable, selection, this::openFlushedLayer))
+                .map(memtable -> new ReplaceableMemtableScan(
+                        memtable,
+                        selection,
+                        Math.max(MIN_LARGE_RANGE_BYTES, estimateMemtableBytes(memtable)),
+                        this::openFlushedLayer))
                 .toList();
         sources.addAll(memtableScans);
         partitions = new MergedPartitions(sources, minFragmentBytes);
@@ -103,6 +107,11 @@ final class ViewScanner implements PartitionScanner {
             }
         }
         return List.of();
+    }
+
+    /** Call this on the loop, after {@link #close}. */
+    void releaseMemtables() {
+        memtableScans.forEach(ReplaceableMemtableScan::releaseMemtable);
     }
 
     private LayerScan openFlushedLayer(FileSet layer, KeySelection remainder) {
