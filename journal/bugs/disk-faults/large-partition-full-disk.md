@@ -8,13 +8,19 @@
 
 **Cost.** A node with a partition of 1 GiB refuses writes 1.3 GiB earlier. It could not have compacted that partition without this space.
 
+**If another program filled the disk,** it took that space too, and the spare files were too small to replace it. They now also hold 4/3 of the largest oversize base file. They grow only into space beyond both reserves,
+and what they hold for this purpose does not make the disk count as full.
+
+**Cost of that.** A node with a partition of 1 GiB keeps 1.3 GiB more in spare files while it has ample space. On a disk that fills slowly, it deletes them and writes smaller ones several times. That was not measured.
+
 **Rejected,** without trying them.
 
 | Option | Reason |
 |---|---|
 | End files within a partition, or punch holes into the input | Both change the layout of the data files |
-| Keep spare files of that size too | They only help if another program fills the disk, and would write gigabytes of zeros |
+| Release those spare files only when the compaction starts | A program that keeps writing competes for them throughout the compaction |
 
-**Still open.** Another program can take that space at once. `StorageKnownIssuesTest.freesSpaceWithinLargePartitionAfterOtherProgramFillsDisk` is an expected failure.
+**Still open.** The other program can take the space of the deleted spare files too. With the larger spare files, `StorageKnownIssuesTest.freesSpaceWithinLargePartitionAfterOtherProgramFillsDisk` still fails:
+1.5 MB of live rows must be written into 1 MiB before their only copy can be deleted. No fix exists while a partition lies in one immutable file.
 
-**Test.** `FullDiskRecoveryTest.freesSpaceOfDeletesWithinLargePartitionOnFullDisk`.
+**Tests.** `FullDiskRecoveryTest.freesSpaceOfDeletesWithinLargePartitionOnFullDisk` and `freesSpaceWithinLargePartitionAfterOtherProgramFillsDiskOnce`.

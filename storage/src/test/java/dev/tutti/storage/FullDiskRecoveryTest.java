@@ -92,6 +92,22 @@ class FullDiskRecoveryTest {
     }
 
     @Test
+    void freesSpaceWithinLargePartitionAfterOtherProgramFillsDiskOnce() {
+        fixture.writeFile(IntStream.range(0, ROW_COUNT)
+                .mapToObj(row -> createInsert(KEY, row, 10, createValue()))
+                .toList());
+        fixture.await(fixture.engine.compact());
+        fixture.simulation.runFor(Duration.ofMinutes(1));
+        fillDisk(0);
+
+        fixture.write(createDelete(KEY, RowKeys.createRangeTombstoneKey(createSlice(0, ROW_COUNT / 2)), 20));
+        fixture.simulation.runFor(Duration.ofMinutes(1));
+
+        assertThat(fixture.engine.isDiskFull()).as("the disk is full").isFalse();
+        assertThat(fixture.engine.getStatistics().fileBytes()).isLessThan(600L * ROW_COUNT);
+    }
+
+    @Test
     void admitsDeletesAfterOtherProgramFillsDiskWhileMemtableHoldsWrites() {
         writePartitions(TABLE_ID, 600);
         fixture.simulation.runFor(Duration.ofSeconds(20));

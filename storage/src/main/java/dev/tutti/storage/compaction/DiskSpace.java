@@ -160,8 +160,9 @@ public final class DiskSpace {
             long borrowedBytes = level.isFull()
                     ? 0
                     : Math.min(compactionBytes, RESERVED_FILE_COUNT * targetFileBytes + rewriteReserveBytes);
-            // Nor do the spare files for flushes, which is what the reserve is for.
-            borrowedBytes += Math.clamp(spareFiles.getSizeBytes() - getMinSpareBytes(), 0, minReserveBytes / 2);
+            // Nor do the spare files for flushes and the largest partition, which the reserves are for.
+            borrowedBytes += Math.clamp(
+                    spareFiles.getSizeBytes() - getMinSpareBytes(), 0, minReserveBytes / 2 + rewriteReserveBytes);
             long unflushedBytes = usagesByDirectory.values().stream()
                     .mapToLong(Usage::memtableBytes)
                     .sum();
@@ -225,8 +226,10 @@ public final class DiskSpace {
             // The delay lets a program that is filling the disk fail first, or it would take this space too.
             boolean isNeeded =
                     usableBytes < segmentBytes || scarceTickCount > SPARE_RELEASE_TICKS * usagesByDirectory.size();
-            spareBytes = isNeeded ? 0 : getMinSpareBytes() + estimateFlushBytes();
-            maxGrowthBytes = level.isLimited() ? 0 : usableBytes - getReserveBytes() - 2 * getMinSpareBytes();
+            spareBytes = isNeeded ? 0 : getMinSpareBytes() + estimateFlushBytes() + rewriteReserveBytes;
+            maxGrowthBytes = level.isLimited()
+                    ? 0
+                    : usableBytes - getReserveBytes() - rewriteReserveBytes - 2 * getMinSpareBytes();
         }
         if (isResizingSpare.compareAndSet(false, true)) {
             try {
