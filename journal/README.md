@@ -245,7 +245,7 @@
 - [Earlier deletes failed a large count](bugs/cql/earlier-deletes-fail-large-count.md)
 - [Equal appends of one Java session were acknowledged and lost](bugs/cql/equal-appends-lost.md)
 - [A row with one element grew with every update](bugs/cql/exact-clustering-growth.md)
-- [Updates of other columns fail a large response that selects an inexact key](bugs/cql/exact-clustering-reports-change.md)
+- [Updates of other columns failed a large response that selects an inexact key](bugs/cql/exact-clustering-reports-change.md)
 - [The result of a failed condition differed from Cassandra's](bugs/cql/failed-condition-result.md)
 - [Writes at the head of a partition failed large limits and filtered pages](bugs/cql/head-writes-fail-large-response.md)
 - [An append that was marked as idempotent was applied twice](bugs/cql/idempotent-append-applied-twice.md)
@@ -255,7 +255,7 @@
 - [Reads of a small column failed while the row's large set was being replaced](bugs/cql/read-failure-large-set.md)
 - [Removed collection elements blocked all conditional writes to a small row](bugs/cql/removed-elements-block-conditions.md)
 - [A repeated list replacement doubled the list](bugs/cql/repeated-list-replacement.md)
-- [A response that takes longer than the grace period fails in every pass](bugs/cql/response-outlasts-grace-period.md)
+- [A response that took longer than the grace period failed in every pass](bugs/cql/response-outlasts-grace-period.md)
 - [A live row was missing from count(*), DISTINCT and narrow SELECTs](bugs/cql/row-missing-exact-clustering.md)
 - [Steady expiries starved a partition's conditional statements](bugs/cql/steady-expiry-starves-conditions.md)
 - [`requests.timeout` applied per attempt](bugs/cql/timeout-per-attempt.md)

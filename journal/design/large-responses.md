@@ -29,6 +29,7 @@ Since the end of a pass moved with each write at the head, it also needed reads 
 
 `ReplicaBinding` records the first read's replicas, their incarnations, the range watermark and the two bounds below which dead atoms are omitted. Under it, the merge of those
 replicas only grows, and every growth shows in the rows or in the sum of the omitted hashes. Any failure of a bound read starts a pass with a new binding.
+Replicas [report what they have purged](../bugs/cql/response-outlasts-grace-period.md), since that is the one way in which the merge shrinks.
 
 `ReadVerifier` keeps the boundaries of the first pass as fixed segments. A segment is found with a limit of 4 MiB and read again with one of 16 MiB, so it has room to grow. One rule then replaces the two
 proofs for the first and the last read: the last changed segment is the pivot, and those before it are read again. The check stops at the first difference, so a spoiled pass costs one
@@ -79,7 +80,7 @@ The unchanged code passed 1,200 ordinary seeds, and 1,200 with the workload in e
 ## What still fails
 
 Steady writes to two or more segments get `Invalid`, as before. No reader of current values can do better. If a cell differs between two reads, it may have been written twice, and
-the first of those writes may be one that the response shows in another segment. That includes [rewriting an inexact key](../bugs/cql/exact-clustering-reports-change.md).
+the first of those writes may be one that the response shows in another segment. That includes [some rewrites of an inexact key](../bugs/cql/exact-clustering-reports-change.md#what-remains).
 A pinned view is the next step, once no supported release lacks it.
 
 [Pages are read at different moments](../bugs/cql/torn-large-response.md), and no design changes that: the client already has the earlier page.

@@ -1,5 +1,7 @@
 package dev.tutti.storage;
 
+import dev.tutti.core.data.PartitionKey;
+
 /** Tells compaction what it may remove. An immutable snapshot, used off the loop. Times are in microseconds. */
 public interface RetentionPolicy {
     /** The watermark or horizon at or below which nothing lies. */
@@ -55,4 +57,7 @@ public interface RetentionPolicy {
     default long getExpiryHorizon(int tableId) {
         return NONE;
     }
+
+    /** Reports that a compaction purges atoms of key or erases their values, before any read can see its output. Thread-safe. */
+    default void recordRemoval(PartitionKey key, RemovalTimes times) {}
 }

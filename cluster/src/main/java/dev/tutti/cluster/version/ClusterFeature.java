@@ -52,7 +52,11 @@ public enum ClusterFeature {
     /** The paths of a list's replacement omit its position in the request, and those of an append are random. */
     REQUEST_INDEPENDENT_LIST_PATHS(6),
     /** Replicas remember the recent attempts of statements that are not idempotent. */
-    REPEAT_DETECTION(6);
+    REPEAT_DETECTION(6),
+    /** The answer to a bound read has an upper bound on the times of the atoms that the replica has purged from the partition. */
+    REMOVAL_REPORTS(6),
+    /** The plain cell that holds the exact form of a clustering value has a hash of that form as its path. */
+    CLUSTERING_VALUE_PATHS(6);
 
     private final int minProtocolVersion;
 

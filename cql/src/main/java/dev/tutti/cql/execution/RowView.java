@@ -177,19 +177,25 @@ public final class RowView {
 
     /**
      * Returns whether the row has a live atom. Columns that a newer schema added count, but are not shown. A cell of a
-     * clustering column only holds the exact form of its value, and does not count.
+     * clustering column only holds the exact form of its value, and does not count. The newest one is shown.
      */
     private boolean loadCells(long validRowNumber) {
         boolean isLive = false;
+        int keyColumnId = Atoms.ROW_MARKER_COLUMN;
+        long keyTimestamp = Long.MIN_VALUE;
         boolean hasAtom = atom.reset(row).next();
         while (hasAtom) {
             int columnId = atom.columnId();
             boolean isAtomLive = atom.isLive(nowSeconds);
-            if (isAtomLive) {
-                isLive |= columnId > lastKeyColumnId || columnId == Atoms.ROW_MARKER_COLUMN;
+            if (isAtomLive && (columnId > lastKeyColumnId || columnId == Atoms.ROW_MARKER_COLUMN)) {
+                isLive = true;
                 if (columnId < clusteringEnds.length) {
                     setValue(columnId, IN_ROWS, atom.valueOffset(), atom.valueLength(), validRowNumber);
                 }
+            } else if (isAtomLive && (columnId != keyColumnId || atom.timestamp() >= keyTimestamp)) {
+                keyColumnId = columnId;
+                keyTimestamp = atom.timestamp();
+                setValue(columnId, IN_ROWS, atom.valueOffset(), atom.valueLength(), validRowNumber);
             }
             // One live element stands for its collection.
             boolean isLiveElement = isAtomLive && atom.hasPath() && columnId > lastKeyColumnId;

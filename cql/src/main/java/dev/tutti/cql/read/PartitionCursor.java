@@ -194,8 +194,11 @@ final class PartitionCursor implements RequestCallback<ReadResult> {
         if (readBytes < MAX_READ_BYTES) {
             return startOver(command.withLimits(rowLimit, Math.min(LIMIT_GROWTH_FACTOR * readBytes, MAX_READ_BYTES)));
         }
-        verifier =
-                new ReadVerifier(command, page.attempt.getShard().getSettings().allowPartialWritesInLargeResults());
+        verifier = new ReadVerifier(
+                command.withColumns(
+                        command.unselectedColumnMask(),
+                        page.template.table().getMetadata().getLastKeyColumnId()),
+                page.attempt.getShard().getSettings().allowPartialWritesInLargeResults());
         return startOver(verifier.createRead());
     }
 

@@ -40,10 +40,23 @@ record RowDigest(long rowHash, long staticHash) {
 
     private static long hashRow(ReadCommand command, long keyHash, AtomCursor atom) {
         long hash = 0;
-        for (boolean hasMarker = false; atom.next(); ) {
+        boolean hasMarker = false;
+        for (boolean hasAtom = atom.next(); hasAtom; ) {
+            int columnId = atom.columnId();
+            if (columnId >= Atoms.FIRST_USER_COLUMN
+                    && columnId <= command.lastKeyColumnId()
+                    && !command.isUnselected(columnId)) {
+                var cells = new ClusteringCellDigest(keyHash, columnId);
+                for (; hasAtom && atom.columnId() == columnId; hasAtom = atom.next()) {
+                    cells.addCell(atom);
+                }
+                hash += cells.computeHash();
+                continue;
+            }
             // Behind a live marker, unselected cells do not even decide whether the row exists.
             hash += hasMarker && command.isUnselected(atom) ? 0 : atom.computeHash(keyHash);
-            hasMarker |= atom.columnId() == Atoms.ROW_MARKER_COLUMN && atom.isLive(command.nowSeconds());
+            hasMarker |= columnId == Atoms.ROW_MARKER_COLUMN && atom.isLive(command.nowSeconds());
+            hasAtom = atom.next();
         }
         return hash;
     }

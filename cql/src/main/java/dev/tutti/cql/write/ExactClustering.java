@@ -1,6 +1,8 @@
 package dev.tutti.cql.write;
 
+import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.AtomCursor;
 import dev.tutti.core.data.AtomKind;
 import dev.tutti.core.data.Atoms;
@@ -19,6 +21,9 @@ import java.util.List;
  * <p>One such cell must be live while any other cell of the row is, must expire if they all do, and must have their
  * timestamp. Cells therefore share one only if the later write also lasts longer, or supersedes the earlier one: all
  * plain cells; the expiring values of one column; and added elements whose expiry is rounded up to the same time.
+ *
+ * <p>The path of a plain cell is a hash of its value, so its value never changes, and a large response need not treat a
+ * rewrite as a change; see journal/bugs/cql/exact-clustering-reports-change.md. A read shows the newest live cell.
  */
 final class ExactClustering {
     /** Expiry is rounded up by at most this fraction of the TTL, which leaves 32 live cells for TTLs within a factor of two. */
@@ -50,6 +55,9 @@ final class ExactClustering {
         var rows = new ArrayList<>(List.of(row));
         var cursor = new RowCursor().reset(row);
         cursor.next();
+        // In a table of counters, a cell with a path is an increment.
+        boolean usesValuePaths =
+                !table.hasCounters() && attempt.getPlannedMetadata().isEnabled(ClusterFeature.CLUSTERING_VALUE_PATHS);
         for (Column column : lossyColumns) {
             byte[] value = values[column.position()];
             if (column.type().isReproducible(value)) {
@@ -73,6 +81,12 @@ final class ExactClustering {
                     path = beginPath("").writeLong(expirySeconds).toByteArray();
                 } else if (atom.kind() == AtomKind.EXPIRING) {
                     path = beginPath(findColumnName(atom.columnId())).toByteArray();
+                } else if (usesValuePaths) {
+                    // The extra byte separates it from the paths of expiring elements.
+                    path = beginPath("")
+                            .writeByte(0)
+                            .writeLong(Bytes.computeHash(value, 0, value.length))
+                            .toByteArray();
                 }
                 var writer = new RowListWriter();
                 writer.beginRow(cursor);
@@ -81,7 +95,7 @@ final class ExactClustering {
                 rows.add(writer.output().toByteArray());
                 byteCount += rows.getLast().length;
                 WriteExecution.checkByteCount(attempt, byteCount);
-                if (path == null) {
+                if (atom.kind() != AtomKind.EXPIRING) {
                     break;
                 }
             }

@@ -4,6 +4,7 @@ import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.schema.CoordinatorTimestamps;
 import dev.tutti.cluster.time.ClusterClock;
+import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.data.AtomCursor;
@@ -39,6 +40,7 @@ import org.slf4j.LoggerFactory;
  * response  requestId, slot, {@link ReplicaStatus} (1 byte), detail (varint), {@link ReadResult},
  *           the trusted wall time or Long.MIN_VALUE (8 bytes),
  *           with {@link ReplicaRead#REPORTS_INCARNATION} the incarnation (8 bytes),
+ *           followed under {@link ClusterFeature#REMOVAL_REPORTS} by the partition's {@link dev.tutti.storage.RemovalTimes},
  *           or with {@link ReplicaRead#REPORTS_SUMMARY} or that flag the {@link PartitionSummary}, unless the read is refused at once
  * </pre>
  */
@@ -201,7 +203,9 @@ public final class ReplicaServer {
             return;
         }
         ReplicaRead request = ReplicaRead.readFrom(payload);
-        responder.reportsIncarnation = request.hasFlag(ReplicaRead.REPORTS_INCARNATION);
+        responder.boundKey = request.hasFlag(ReplicaRead.REPORTS_INCARNATION)
+                ? request.command().key()
+                : null;
         var read = new QueuedRead(fence, request, responder);
         if (mustAwaitEpoch(fence, request.command().key(), sender)) {
             runAfterFetch(fence, byteCount, responder, read::start);
@@ -281,7 +285,10 @@ public final class ReplicaServer {
         private final MessageType type;
         private final long requestId;
         private final int slot;
-        private boolean reportsIncarnation;
+
+        /** The partition of a read with {@link ReplicaRead#REPORTS_INCARNATION}, or null. */
+        private @Nullable PartitionKey boundKey;
+
         private @Nullable PartitionSummary summary;
 
         RemoteResponder(Endpoint coordinator, MessageType type, ByteReader request) {
@@ -312,8 +319,15 @@ public final class ReplicaServer {
             boolean acceptsUncertainty = type != MessageType.READ_RESPONSE;
             message.writeLong(
                     shard.cluster().getTimeService().getClusterClock().getReportedWallMicros(acceptsUncertainty));
-            if (reportsIncarnation) {
+            if (boundKey != null) {
                 message.writeLong(shard.convergence().getIncarnation());
+                if (shard.metadata().get().isEnabled(ClusterFeature.REMOVAL_REPORTS)) {
+                    shard.convergence()
+                            .getPurgeRules()
+                            .getRemovalTracker()
+                            .trackPartition(boundKey)
+                            .writeTo(message);
+                }
             } else if (summary != null) {
                 summary.writeTo(message);
             }

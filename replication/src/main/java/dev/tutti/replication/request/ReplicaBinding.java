@@ -3,6 +3,7 @@ package dev.tutti.replication.request;
 import dev.tutti.cluster.metadata.QuorumPolicy;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.data.ReadCommand;
+import dev.tutti.storage.RemovalTimes;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,12 @@ public final class ReplicaBinding {
     /** A range watermark from before the first read. Every atom that arrives later is above it. */
     private long initialWatermark;
 
+    /** The reads see a cell with a later expiry as live, although a compaction may remove it once it has expired. */
+    private long nowSeconds;
+
+    /** What the replicas may have removed from the partition, by their reports. */
+    private RemovalTimes removalTimes = RemovalTimes.NONE;
+
     public boolean hasReplicas() {
         return replicaMask != 0;
     }
@@ -49,6 +56,8 @@ public final class ReplicaBinding {
         repairedHlcTime = command.repairedHlcTime();
         hashedHlcTime = command.hashedHlcTime();
         initialWatermark = watermark;
+        nowSeconds = command.nowSeconds();
+        removalTimes = RemovalTimes.NONE;
     }
 
     public ReadCommand applyVisibility(ReadCommand command) {
@@ -65,8 +74,9 @@ public final class ReplicaBinding {
         return new QuorumPolicy(new QuorumPolicy.Group(replicaMask, Integer.bitCount(replicaMask)));
     }
 
-    /** Records what a replica reports with its answer.  */
-    public void recordIncarnation(int slot, long incarnation) {
+    /** Records what a replica reports with its answer. It must have determined reportedTimes after it read the rows. */
+    public void recordReplicaState(int slot, long incarnation, RemovalTimes reportedTimes) {
+        removalTimes = removalTimes.merge(reportedTimes);
         hasIncarnationChanged |= incarnationsBySlot.computeIfAbsent(slot, _ -> incarnation) != incarnation;
     }
 
@@ -94,7 +104,8 @@ public final class ReplicaBinding {
             return "a replica stopped, restarted or began a rebuild";
         }
         return table.gracePolicy().getPurgeHorizonMicros(watermark) > initialWatermark
-                ? "repair advanced by more than the table's grace period"
+                        && removalTimes.exceeds(initialWatermark, nowSeconds)
+                ? "a replica may have purged a delete or an expired value after the table's grace period"
                 : null;
     }
 }

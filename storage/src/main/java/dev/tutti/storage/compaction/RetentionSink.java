@@ -1,11 +1,13 @@
 package dev.tutti.storage.compaction;
 
 import dev.tutti.core.data.AtomCursor;
+import dev.tutti.core.data.AtomKind;
 import dev.tutti.core.data.Atoms;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.PurgeTime;
 import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.Tokens;
+import dev.tutti.storage.RemovalTimes;
 import dev.tutti.storage.RetentionPolicy;
 import dev.tutti.storage.rows.AtomFilter;
 import dev.tutti.storage.rows.ExpiredValueFilter;
@@ -44,6 +46,9 @@ final class RetentionSink implements RowSink {
     private long expiryHorizon;
     private OptionalLong minOutsideTimestamp = OptionalLong.empty();
     private boolean hasUnrepairedAtom;
+
+    /** What has been reported for the current partition. */
+    private RemovalTimes reportedTimes = RemovalTimes.NONE;
 
     /** @param unrepairedWriter null to write everything to mainWriter */
     RetentionSink(
@@ -90,6 +95,7 @@ final class RetentionSink implements RowSink {
             droppedColumns.clear();
         }
         key = newKey;
+        reportedTimes = RemovalTimes.NONE;
         minOutsideTimestamp = OptionalLong.empty();
     }
 
@@ -98,11 +104,29 @@ final class RetentionSink implements RowSink {
     }
 
     private boolean belongsToMainFile(AtomCursor atom) {
+        if (atom.expirySeconds() != Atoms.EARLIEST_EXPIRY && PurgeTime.isExpiredAt(atom, expiryHorizon)) {
+            recordRemoval(Long.MIN_VALUE, atom.expirySeconds());
+        }
         if (isUnrepaired(atom)) {
             hasUnrepairedAtom = true;
             return unrepairedWriter == null;
         }
-        return atom.hlcTime() > watermark || (!isColumnDropped(atom.columnId()) && !isPurgeable(atom));
+        return atom.hlcTime() > watermark || (!isColumnDropped(atom.columnId()) && !tryPurge(atom));
+    }
+
+    private boolean tryPurge(AtomCursor atom) {
+        if (!isPurgeable(atom)) {
+            return false;
+        }
+        recordRemoval(atom.hlcTime(), atom.kind() == AtomKind.EXPIRING ? atom.expirySeconds() : Long.MIN_VALUE);
+        return true;
+    }
+
+    private void recordRemoval(long hlcTime, long expirySeconds) {
+        if (hlcTime > reportedTimes.hlcTime() || expirySeconds > reportedTimes.expirySeconds()) {
+            reportedTimes = reportedTimes.merge(new RemovalTimes(hlcTime, expirySeconds));
+            retention.policy().recordRemoval(key, reportedTimes);
+        }
     }
 
     private boolean isColumnDropped(int columnId) {

@@ -4,11 +4,14 @@ import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.InternalTable;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.version.ClusterFeature;
+import dev.tutti.core.data.PartitionKey;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
 import dev.tutti.replication.convergence.state.KeyspaceReplicas;
 import dev.tutti.replication.convergence.state.RangeReplica;
 import dev.tutti.replication.convergence.state.ReplicaState.Phase;
 import dev.tutti.replication.convergence.state.ReplicaTable;
+import dev.tutti.storage.RemovalTimes;
+import dev.tutti.storage.RemovalTracker;
 import dev.tutti.storage.RetentionPolicy;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -65,6 +68,7 @@ public final class PurgeRules {
     /** The latest is first. A range whose watermark is behind uses an earlier one. */
     private final Deque<PurgeRelease> releases = new ArrayDeque<>();
 
+    private final RemovalTracker removalTracker = new RemovalTracker();
     private final long startNanos;
     private ClusterMetadata appliedMetadata;
     private Set<Integer> batchTableIds;
@@ -271,7 +275,12 @@ public final class PurgeRules {
                 getHeldTableIds(),
                 List.copyOf(releases),
                 Math.min(lastClosedTimestamp, wallMicros),
-                hasIncompleteRanges);
+                hasIncompleteRanges,
+                removalTracker);
+    }
+
+    public RemovalTracker getRemovalTracker() {
+        return removalTracker;
     }
 
     private long[] createHlcTimes() {
@@ -289,8 +298,14 @@ public final class PurgeRules {
             Set<Integer> heldTableIds,
             List<PurgeRelease> releases,
             long nowMicros,
-            boolean hasIncompleteRanges)
+            boolean hasIncompleteRanges,
+            RemovalTracker removalTracker)
             implements RetentionPolicy {
+        @Override
+        public void recordRemoval(PartitionKey key, RemovalTimes times) {
+            removalTracker.recordRemoval(key, times);
+        }
+
         @Override
         public long getExpiryHorizon(int tableId) {
             TableMetadata definition = metadata.getTable(tableId);

@@ -13,6 +13,7 @@ import dev.tutti.replication.replica.ReplicaRead;
 import dev.tutti.replication.replica.ReplicaStatus;
 import dev.tutti.replication.request.RequestFailure;
 import dev.tutti.replication.request.routing.Route;
+import dev.tutti.storage.RemovalTimes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -56,7 +57,10 @@ sealed class FetchAttempt extends ReadAttempt permits ConfirmingFetchAttempt {
     @Override
     protected void readTrailer(int slot, ByteReader trailer) {
         if (trailer.hasRemaining()) {
-            read.recordIncarnation(slot, trailer.readLong());
+            long incarnation = trailer.readLong();
+            // A replica that reports no times may have purged anything that its watermark allows.
+            read.recordReplicaState(
+                    slot, incarnation, trailer.hasRemaining() ? RemovalTimes.readFrom(trailer) : RemovalTimes.UNKNOWN);
         }
     }
 

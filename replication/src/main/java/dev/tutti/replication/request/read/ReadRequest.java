@@ -21,6 +21,7 @@ import dev.tutti.replication.request.RequestFailure;
 import dev.tutti.replication.request.attempt.CoordinatedRequest;
 import dev.tutti.replication.request.clock.ExpiryGuard;
 import dev.tutti.replication.request.routing.Route;
+import dev.tutti.storage.RemovalTimes;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -228,9 +229,9 @@ final class ReadRequest extends CoordinatedRequest<ReadResult> {
         return binding == null ? 0 : ReplicaRead.REPORTS_INCARNATION;
     }
 
-    void recordIncarnation(int slot, long incarnation) {
+    void recordReplicaState(int slot, long incarnation, RemovalTimes removalTimes) {
         if (binding != null) {
-            binding.recordIncarnation(slot, incarnation);
+            binding.recordReplicaState(slot, incarnation, removalTimes);
         }
     }
 
@@ -240,7 +241,11 @@ final class ReadRequest extends CoordinatedRequest<ReadResult> {
             return true;
         }
         if (route.localSlot != Route.NO_SLOT) {
-            recordIncarnation(route.localSlot, context.shard.convergence().getIncarnation());
+            Convergence convergence = context.shard.convergence();
+            recordReplicaState(
+                    route.localSlot,
+                    convergence.getIncarnation(),
+                    convergence.getPurgeRules().getRemovalTracker().trackPartition(command.key()));
         }
         if (!isBound) {
             binding.setReplicas(answeredMask);

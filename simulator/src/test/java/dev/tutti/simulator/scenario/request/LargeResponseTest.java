@@ -17,7 +17,6 @@ import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.simulator.statement.CqlResponse;
 import dev.tutti.simulator.statement.FrontEnds;
 import dev.tutti.simulator.statement.SmallReadService;
-import dev.tutti.testkit.junit.ExpectedFailure;
 import dev.tutti.testkit.simulation.SimulatedNetwork.Message;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -178,10 +177,43 @@ class LargeResponseTest {
     }
 
     @Test
-    @ExpectedFailure("grace period")
     void countsUnchangedPartitionForLongerThanTheGracePeriod() {
         List<Integer> count = select(otherNode, ALL, COUNT, _ -> scenario.simulation.runFor(Duration.ofSeconds(2)));
 
+        assertThat(count).containsExactly(ROW_COUNT);
+    }
+
+    @Test
+    void countsUnchangedPartitionWhileDeletesOfOtherPartitionsArePurged() {
+        List<Integer> count = select(replicas.getFirst(), ALL, COUNT, index -> {
+            if (index % 6 == 0) {
+                execute(otherNode, ALL, "DELETE FROM music.large WHERE k IN (2, 3, 4, 5, 6, 7, 8, 9)");
+                scenario.passGrace();
+                replicas.forEach(scenario::compact);
+            }
+        });
+
+        assertThat(count).containsExactly(ROW_COUNT);
+    }
+
+    /** The response sees the value as live, and compactions can remove the values of one write at different moments. */
+    @Test
+    void startsOverAfterCompactionRemovesValueThatExpiredDuringTheResponse() {
+        execute(otherNode, ALL, "UPDATE music.large USING TTL 20 SET v = 1 WHERE k = 1 AND c = 1000");
+        scenario.converge();
+        int lastReadIndex = listReadIndexes(otherNode, ALL, COUNT).length;
+        var readCount = new AtomicInteger();
+
+        List<Integer> count = select(otherNode, ALL, COUNT, index -> {
+            readCount.incrementAndGet();
+            if (index == lastReadIndex) {
+                scenario.simulation.runFor(Duration.ofSeconds(20));
+                scenario.passGrace();
+                replicas.forEach(scenario::compact);
+            }
+        });
+
+        assertThat(readCount).hasValueGreaterThan(lastReadIndex + 1);
         assertThat(count).containsExactly(ROW_COUNT);
     }
 
