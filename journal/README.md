@@ -442,6 +442,7 @@
 - [A handover withheld whole partitions, and whole shards](bugs/membership/handover-withholds-whole-partitions.md)
 - [A joiner whose seeds had left waited indefinitely](bugs/membership/joiner-waits-for-departed-seeds.md)
 - [A keyspace that was created during a decommission had dead joiners as replicas](bugs/membership/joiners-vote-in-new-keyspace.md)
+- [Before the upgrade, a handover withheld every partition of over 32 MiB](bugs/membership/large-partition-withheld-before-upgrade.md)
 - [Nodes with damaged metadata did not start beside each other, or beside full peers](bugs/membership/lost-metadata-not-supplied.md)
 - [The metadata grew with each moved range](bugs/membership/metadata-grows-with-moves.md)
 - [Metadata above 64 MiB reached no other node](bugs/membership/metadata-over-message-limit.md)

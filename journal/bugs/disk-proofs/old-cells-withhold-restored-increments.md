@@ -17,7 +17,7 @@ Those of a writer that has changed only one counter of the partition are written
 ## What remains
 
 In a moved range, increments are lost if their cell is older than the write window and a fold covers it. So are all those of a writer that has such an old cell and has changed several counters of the partition.
-A partition that needs slices is still judged by its oldest cell. `keepsOldIncrementsOfSeveralCountersInRangeThatHasMovedSinceTheImage` is expected to fail.
+A partition that needs slices, or whose node has been decommissioned, is still judged by its oldest cell. `keepsOldIncrementsOfSeveralCountersInRangeThatHasMovedSinceTheImage` is expected to fail.
 
 These options were rejected by reasoning, and not built:
 

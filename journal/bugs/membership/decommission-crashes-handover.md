@@ -6,11 +6,8 @@
 Without the crash, the node would have exited a moment later, whether or not the handover had ended.
 
 **Fix.** Such a node sends the disk id 0, which means unknown, and the members write its partitions at QUORUM. `DataNode.waitUntilTermination` delays the exit until no range is pending.
+If the node restarts meanwhile, it runs the handover of a former member. That ignored the pending ranges, also on a removed or replaced node, and now reads their watermarks too.
 
 **Cost.** None for requests. A decommissioned node with a pending handover keeps running while the members cannot take it.
 
-**Test.** `RestoredWritesTest.keepsWritesOfNodeThatIsDecommissionedBeforeItsHandover`.
-
-## What remains
-
-No test covers a stop of the node during that wait. Its partitions of counters are judged by their oldest cell.
+**Tests.** `RestoredWritesTest.keepsWritesOfNodeThatIsDecommissionedBeforeItsHandover` and `keepsWritesOfDecommissionedNodeThatRestartsBeforeItsHandover`.

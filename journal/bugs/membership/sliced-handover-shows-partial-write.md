@@ -7,7 +7,7 @@
 | 79 of 1,145 QUORUM reads returned one row of a batch with several timestamps. That stayed if the node died between two slices | The atom that had superseded the batch's other row was in a later slice | Every cut is above all writes with mixed timestamps, and not only one that may be refused |
 | 211 of 1,282 reads at ONE returned one row of a plain write | A replica had missed the slice with the atom that superseded the other row, and took the next | `SliceTracker` sends a slice and its hints only to the replicas that have acknowledged all earlier ones |
 
-The same test suspected two more faults, on a restored node that compacts meanwhile. An empty slice ended the partition as written, and now only skips to the next; no test covers that.
+The same test suspected two more faults, on a restored node that compacts meanwhile. An empty slice ended the partition as written, and now only skips to the next, as `LargePartitionHandoverTest` shows.
 A partition that has vanished fails the attempt, which no longer discards anything.
 
 **Rejected by reasoning.** Slices at ALL would wait for a replacement's rebuild. Staging the slices on each replica and committing them together would withhold nothing, but needs a second write path with its own checks of time and membership.

@@ -11,7 +11,7 @@ import dev.tutti.core.runtime.Rpc;
 import dev.tutti.core.runtime.WorkClass;
 import dev.tutti.replication.NodeEnvironment;
 import dev.tutti.replication.NodeSettings;
-import dev.tutti.replication.convergence.state.StoredWatermarks;
+import dev.tutti.replication.convergence.recovery.RestoredWrites;
 import dev.tutti.replication.handover.HandoverException.Result;
 import dev.tutti.replication.handover.HandoverProtocol.Outcome;
 import dev.tutti.storage.StorageEngine;
@@ -74,7 +74,9 @@ public final class Handover {
                         engines.get(shard),
                         Shards.selectRanges(shard, engines.size(), metadata.getRangeCount()),
                         new UnrepairedScan.Selection(
-                                null, () -> StoredWatermarks.load(engines.get(shard), metadata.getRangeCount())),
+                                null,
+                                () -> RestoredWrites.loadWatermarks(engines.get(shard), metadata.getRangeCount()),
+                                false),
                         client))
                 .toList();
         long timeoutNanos =

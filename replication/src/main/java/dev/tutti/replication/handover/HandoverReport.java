@@ -78,8 +78,9 @@ record HandoverReport(
         }
         if (countPartitions(Outcome.TOO_LARGE) > 0) {
             retained.add(describePartitions(Outcome.TOO_LARGE)
-                    + " in whole or in part, whose unrepaired writes with one timestamp exceed "
-                    + (UnrepairedScan.MAX_PARTITION_BYTES >> 20) + " MiB");
+                    + " in whole or in part, which have over "
+                    + (UnrepairedScan.MAX_PARTITION_BYTES >> 20) + " MiB of unrepaired writes with one timestamp,"
+                    + " below a batch with several, or from before the upgrade to protocol version 6");
         }
         if (!damagedRanges.isEmpty()) {
             retained.add(damagedRanges.size() + " ranges that are damaged or were being rebuilt");

@@ -41,12 +41,16 @@ final class LargePartitionHandover {
     private final HandoverClient client;
     private final UnrepairedPartition partition;
     private final ScanRequest request;
+    private final boolean discardsWithheldRows;
 
     /** The nodes that have all slices so far; empty before the first. */
     private List<Integer> recipientIds = List.of();
 
     /** The atoms above this have been handed over. */
     private long maxTimestamp = Long.MAX_VALUE;
+
+    /** Whether a cut may lie below a write with mixed timestamps, which then shows in part until the last slice has arrived. */
+    private boolean ignoresMixedWrites;
 
     private Outcome outcome = Outcome.WRITTEN;
 
@@ -56,7 +60,9 @@ final class LargePartitionHandover {
             StorageEngine storage,
             HandoverClient client,
             UnrepairedPartition partition,
-            int rangeCount) {
+            int rangeCount,
+            boolean discardsWithheldRows) {
+        this.discardsWithheldRows = discardsWithheldRows;
         this.controlLoop = controlLoop;
         this.shardLoop = shardLoop;
         this.storage = storage;
@@ -91,7 +97,8 @@ final class LargePartitionHandover {
             }
         }
         // Any older write may have superseded a part of a write with mixed timestamps, so all those share its slice.
-        long cut = intervals.findCut(intervals.getMaxMixedTimestamp(), SLICE_BYTES);
+        long cut = intervals.findCut(
+                ignoresMixedWrites ? WriteIntervals.NO_CUT : intervals.getMaxMixedTimestamp(), SLICE_BYTES);
         return cut == Long.MAX_VALUE ? WriteIntervals.NO_CUT : cut;
     }
 
@@ -105,6 +112,10 @@ final class LargePartitionHandover {
                         scanner -> UnrepairedScan.readRows(scanner, atom -> atom.timestamp() > cut && isPending(atom)))
                 .thenCompose(rows -> {
                     if (rows.length > UnrepairedScan.MAX_PARTITION_BYTES) {
+                        if (discardsWithheldRows && !ignoresMixedWrites) {
+                            ignoresMixedWrites = true;
+                            return CompletableFuture.completedFuture(true);
+                        }
                         outcome = Outcome.TOO_LARGE;
                         return CompletableFuture.completedFuture(false);
                     }

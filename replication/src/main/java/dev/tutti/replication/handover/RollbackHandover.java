@@ -49,7 +49,7 @@ public record RollbackHandover(
                         settings,
                         List.of(rpc.getLocalEndpoint().address()));
         var selection = new UnrepairedScan.Selection(
-                tableIds, () -> Map.of(keyspaceId, new StoredWatermarks(watermarks.clone(), new BitSet())));
+                tableIds, () -> Map.of(keyspaceId, new StoredWatermarks(watermarks.clone(), new BitSet())), true);
         var handover = new ShardHandover(loop, loop, storage, pendingRanges, selection, client);
         return ShardHandover.runUntilComplete(loop, client, List.of(handover), shouldYield)
                 .whenComplete((_, _) -> {

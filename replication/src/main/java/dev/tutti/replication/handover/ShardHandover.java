@@ -134,7 +134,13 @@ final class ShardHandover {
         CompletableFuture<Void> sends = CompletableFuture.completedFuture(null);
         for (UnrepairedPartition partition : partitions) {
             var handover = new LargePartitionHandover(
-                    controlLoop, shardLoop, storage, client, partition, metadata.getRangeCount());
+                    controlLoop,
+                    shardLoop,
+                    storage,
+                    client,
+                    partition,
+                    metadata.getRangeCount(),
+                    selection.discardsWithheldRows());
             sends = sends.thenCompose(_ -> handover.run())
                     .thenAccept(outcome -> recordOutcome(partition.key(), outcome));
         }

@@ -41,8 +41,12 @@ final class UnrepairedScan implements AutoCloseable {
     /**
      * @param tableIds null for all tables
      * @param stateLoader returns the watermarks by keyspace id, on the shard's loop
+     * @param discardsWithheldRows whether the rows that are not handed over are lost, and do not stay in the data directory
      */
-    record Selection(@Nullable List<Integer> tableIds, Supplier<Map<Integer, StoredWatermarks>> stateLoader) {}
+    record Selection(
+            @Nullable List<Integer> tableIds,
+            Supplier<Map<Integer, StoredWatermarks>> stateLoader,
+            boolean discardsWithheldRows) {}
 
     /**
      * @param droppedKeys the partitions of dropped or truncated tables

@@ -8,6 +8,8 @@ import dev.tutti.replication.convergence.state.RangeReplica;
 import dev.tutti.replication.convergence.state.ReplicaTable;
 import dev.tutti.replication.convergence.state.ReshardedState;
 import dev.tutti.replication.convergence.state.StateStore;
+import dev.tutti.replication.convergence.state.StoredWatermarks;
+import dev.tutti.storage.StorageEngine;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -77,6 +79,24 @@ public final class RestoredWrites {
         long[] watermarks = watermarksByKeyspaceId.computeIfAbsent(
                 keyspaceId, _ -> createEmptyWatermarks(context.transfer().rangeCount()));
         watermarks[range] = watermark;
+    }
+
+    /**
+     * Like {@link StoredWatermarks#load}, for a node that has left the cluster. A range whose handover is pending counts as
+     * whole, with the disk's own watermark.
+     */
+    public static Map<Integer, StoredWatermarks> loadWatermarks(StorageEngine storage, int rangeCount) {
+        var states = new TreeMap<>(StoredWatermarks.load(storage, rangeCount));
+        new StateStore(storage)
+                .loadRecord(WATERMARKS)
+                .ifPresent(stored -> stored.byKeyspaceId().forEach((keyspaceId, pending) -> {
+                    long[] watermarks = states.computeIfAbsent(
+                                    keyspaceId,
+                                    _ -> new StoredWatermarks(createEmptyWatermarks(rangeCount), new BitSet()))
+                            .watermarks();
+                    Arrays.setAll(watermarks, range -> Math.min(watermarks[range], pending[range]));
+                }));
+        return states;
     }
 
     /** Gives a new shard the watermarks of its ranges. */

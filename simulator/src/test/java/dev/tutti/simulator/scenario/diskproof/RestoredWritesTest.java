@@ -8,6 +8,7 @@ import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.Tokens;
 import dev.tutti.replication.DiskOverride;
+import dev.tutti.replication.handover.HandoverException;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.simulator.Layouts;
 import dev.tutti.simulator.cluster.ClusterLayout;
@@ -23,6 +24,7 @@ import dev.tutti.testkit.simulation.SimulatedDisk;
 import dev.tutti.testkit.simulation.SimulatedMachine;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,6 +102,28 @@ class RestoredWritesTest {
 
     @Test
     void keepsWritesOfNodeThatIsDecommissionedBeforeItsHandover() {
+        decommissionWithPendingHandover();
+
+        scenario.simulation.getNetwork().setDropFilter(_ -> false);
+        scenario.simulation.runUntil(() -> !restored.isServing());
+
+        assertThat(scenario.readAtAll(key)).containsExactly(1);
+    }
+
+    @Test
+    void keepsWritesOfDecommissionedNodeThatRestartsBeforeItsHandover() {
+        decommissionWithPendingHandover();
+        scenario.cluster.setFailureHandler((_, failure) -> assertThat(failure).isInstanceOf(HandoverException.class));
+
+        restored.getMachine().killProcess();
+        scenario.simulation.getNetwork().setDropFilter(_ -> false);
+        restored.start();
+        scenario.simulation.runFor(LOST_PERIOD);
+
+        assertThat(scenario.readAtAll(key)).as("the acknowledged write").containsExactly(1);
+    }
+
+    private void decommissionWithPendingHandover() {
         formCluster(2, LONG_GRACE_SECONDS);
         int restoredId = restored.getNodeId();
         restoreImageWithWrites(() -> writeFirstValue(key), () -> {});
@@ -108,11 +132,33 @@ class RestoredWritesTest {
         scenario.cluster.apply(new RingChange.Decommission(restoredId));
         scenario.simulation.runUntil(() -> scenario.cluster.getLatestMetadata().getNode(restoredId) == null);
         scenario.simulation.runFor(PROGRESS_TIMEOUT.plusSeconds(10));
+    }
 
-        scenario.simulation.getNetwork().setDropFilter(_ -> false);
-        scenario.simulation.runUntil(() -> !restored.isServing());
+    @Test
+    void keepsPartitionThatExceedsLargestWriteBeforeTheUpgrade() {
+        int rowCount = 34;
+        formCluster(Layouts.createFixedLayout(3, 3, LONG_GRACE_SECONDS).withMaxProtocolVersion(5));
+        var frontEnds = new FrontEnds(scenario.cluster);
+        scenario.executeStatement(
+                frontEnds.connect(restored, 0, FrontEnds.ADMINISTRATOR),
+                "CREATE TABLE music.large (k int, c int, v text, PRIMARY KEY (k, c))");
+        scenario.converge();
+        restoreWithMarkerAfter(() -> {});
+        CqlClient client = frontEnds.connect(restored, 0, FrontEnds.ADMINISTRATOR);
+        for (int row = 0; row < rowCount; row++) {
+            String insert =
+                    "INSERT INTO music.large (k, c, v) VALUES (1, %d, '%s')".formatted(row, "x".repeat(1 << 20));
+            scenario.cluster.waitUntilNone(() -> Optional.of(scenario.simulation
+                            .await(client.execute(ConsistencyLevel.ONE, insert, scenario.getTimestamp()))
+                            .message())
+                    .filter(message -> !message.isEmpty()));
+        }
 
-        assertThat(scenario.readAtAll(key)).containsExactly(1);
+        listPeers().forEach(SimulatedNode::start);
+        scenario.converge();
+
+        assertThat(scenario.executeStatement(client, "SELECT c FROM music.large WHERE k = 1"))
+                .hasSize(rowCount);
     }
 
     @Test

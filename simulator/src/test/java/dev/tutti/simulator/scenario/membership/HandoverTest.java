@@ -15,6 +15,7 @@ import dev.tutti.replication.handover.HandoverException;
 import dev.tutti.replication.handover.HandoverException.Result;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.simulator.Layouts;
+import dev.tutti.simulator.cluster.ClusterLayout;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.model.Atom;
@@ -212,8 +213,24 @@ class HandoverTest extends HandoverScenario {
         assertThat(awaitExit().getResult()).isEqualTo(Result.PARTIAL);
     }
 
+    @Test
+    @ExpectedFailure("the result of the handover")
+    void handsOverPartitionThatExceedsLargestWriteBeforeTheUpgrade() {
+        fillLargePartition(cutOffNodeWithLargeTable(
+                Layouts.createFixedLayout(3, 3, LONG_GRACE_SECONDS).withMaxProtocolVersion(5)));
+        excludeNode(true);
+
+        assertThat(healAndAwaitExit().getResult())
+                .as("the result of the handover")
+                .isEqualTo(Result.COMPLETE);
+    }
+
     private FrontEnds cutOffNodeWithLargeTable() {
-        formCluster(Layouts.createFixedLayout(3, 3, LONG_GRACE_SECONDS));
+        return cutOffNodeWithLargeTable(Layouts.createFixedLayout(3, 3, LONG_GRACE_SECONDS));
+    }
+
+    private FrontEnds cutOffNodeWithLargeTable(ClusterLayout layout) {
+        formCluster(layout);
         var frontEnds = new FrontEnds(scenario.cluster);
         scenario.executeStatement(
                 frontEnds.connect(node, 0, FrontEnds.ADMINISTRATOR),
