@@ -547,6 +547,7 @@
 - [A leaked password kept its connections, and errors quoted passwords](bugs/security/old-password-keeps-connections.md)
 - [Other users of the machine could read the roles' password hashes](bugs/security/readable-password-hashes.md)
 - [A node reloaded the certificate of another node](bugs/security/reload-foreign-certificate.md)
+- [A repeated password change succeeded while a node accepted the old password](bugs/security/repeated-password-change-succeeds.md)
 - [The first attempt of a retried `GRANT` undid a later `REVOKE`](bugs/security/retried-grant-undoes-revoke.md)
 - [A revocation succeeded while a hung disk was still storing the grant](bugs/security/revocation-of-unstored-grant.md)
 - [A dropped role received schema events, and refusals named internal rights](bugs/security/role-events-and-permission-names.md)

@@ -46,6 +46,9 @@ public record ChangeScope(@Nullable String keyspace, List<List<String>> paths, b
             case RoleChange.RevokePermissions revocation -> createForRole(true, "role", revocation.role(), "rights");
             case RoleChange.AlterRole alteration
             when mayRemovePermission(alteration) -> createForRole(true, "role", alteration.role(), "rights");
+            // It may repeat a change of the password, whose hash it then keeps.
+            case RoleChange.AlterRole alteration
+            when alteration.passwordHash() != null -> createForRole(false, "role", alteration.role(), "rights");
             default -> EMPTY;
         };
     }

@@ -255,6 +255,20 @@ class UnresponsiveMemberTest {
         requireSuccess(coordinator, change);
     }
 
+    @Test
+    void reportsNoSuccessOfRepeatedPasswordChangeUntilMemberReturns() {
+        startCluster(3, 3, false);
+        String change = "ALTER ROLE player WITH PASSWORD = 'changed'";
+        scenario.isolateNode(unresponsive);
+        assertThat(execute(first, change).error()).isEqualTo(ErrorCode.WRITE_TIMEOUT);
+
+        assertThat(execute(second, change).error()).isEqualTo(ErrorCode.WRITE_TIMEOUT);
+
+        scenario.simulation.getNetwork().heal();
+        scenario.converge();
+        requireSuccess(first, change);
+    }
+
     /** The member's disk may still store the epoch of the grant, and lose power before the next. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
