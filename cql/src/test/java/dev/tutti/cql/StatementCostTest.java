@@ -341,6 +341,71 @@ class StatementCostTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"m[%d]", "f[%d]", "u.m[%d]", "n[1][%d]", "m[%1$d..%1$d][%1$d]", "max(m[%d])"})
+    void selectsManyElementsOfEachRow(String selector) {
+        client.run(
+                "CREATE TYPE holder (id int, m frozen<map<int, int>>)",
+                "CREATE TABLE g (k int, c int, m map<int, int>, f frozen<map<int, int>>, u holder,"
+                        + " n map<int, frozen<map<int, int>>>, PRIMARY KEY (k, c))");
+        // The odd keys are absent, and the rows differ in each value.
+        for (int rowIndex = 0; rowIndex < 2; rowIndex++) {
+            int addend = rowIndex;
+            String map = "{" + join(2_000, ",", index -> 2 * index + ":" + (2 * index + addend)) + "}";
+            client.run("INSERT INTO g (k, c, m, f, u, n) VALUES (1, %d, %2$s, %2$s, {m: %2$s}, {0: {}, 1: %2$s})"
+                    .formatted(rowIndex, map));
+        }
+        IntFunction<String> formatRow = addend ->
+                join(900, " ", index -> index % 2 == 0 && 5 * index < 4_000 ? "" + (5 * index + addend) : "null");
+
+        assertThat(client.select("SELECT " + join(900, ",", index -> selector.formatted(5 * index)) + " FROM g"))
+                .isEqualTo(
+                        selector.startsWith("max")
+                                ? List.of(formatRow.apply(1))
+                                : List.of(formatRow.apply(0), formatRow.apply(1)));
+    }
+
+    @Test
+    void selectsEachFieldOfWideType() {
+        IntFunction<String> createValue = index -> "'" + "v".repeat(100) + index + "'";
+        client.run(
+                "CREATE TYPE wide (" + join(500, ",", index -> "f" + index + " text") + ")",
+                "CREATE TABLE g (k int PRIMARY KEY, u wide)",
+                "INSERT INTO g (k, u) VALUES (1, {"
+                        + join(500, ",", index -> "f" + index + ":" + createValue.apply(index)) + "})");
+
+        assertThat(client.select("SELECT " + join(500, ",", index -> "u.f" + index) + " FROM g"))
+                .containsExactly(join(500, " ", createValue));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"JSON tracks", "toJson(tracks)", "JSON toJson(tracks)", "JSON ratings"})
+    void generatesJsonWhoseFieldsAreNotStored(String selection) {
+        IntFunction<String> createName = index -> "f".repeat(900) + index;
+        client.run(
+                "CREATE TYPE track (id int)",
+                "CREATE TABLE g (k int PRIMARY KEY, tracks frozen<list<track>>, ratings map<frozen<track>, int>)",
+                "INSERT INTO g (k, tracks, ratings) VALUES (1, [" + join(1_000, ",", index -> "{id:" + index + "}")
+                        + "], {" + join(1_000, ",", index -> "{id:" + index + "}: 1") + "})");
+        for (int index = 0; index < 10; index++) {
+            client.run("ALTER TYPE track ADD " + createName.apply(index) + " text");
+        }
+
+        String text = client.select("SELECT " + selection + " FROM g").getFirst();
+
+        assertThat(text.split(createName.apply(9), -1).length).isEqualTo(1_001);
+    }
+
+    @Test
+    void generatesJsonOfDecimalsWithLargeScale() {
+        client.run(
+                "CREATE TABLE g (k int PRIMARY KEY, d frozen<list<decimal>>)",
+                "INSERT INTO g (k, d) VALUES (1, [" + join(1_000, ",", _ -> "1E-300") + "])");
+
+        assertThat(client.select("SELECT toJson(d) FROM g"))
+                .containsExactly("'[" + join(1_000, ", ", _ -> "1E-300") + "]'");
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"(1, %d)", "(%d, 1)"})
     void yieldsLoopBetweenExpensiveRowsAndPartitions(String keyPattern) {
         for (int index = 0; index < 12; index++) {

@@ -5,7 +5,8 @@ import dev.tutti.cql.protocol.CqlException;
 /**
  * Bounds the memory and the work of one request's terms while they are spent, since a short statement can repeat a
  * large value, and evaluate it for many rows. The loop cannot be yielded within a row, so a row's work is also held in
- * proportion to the input: the statement, and the largest row that it has read. Confined to the shard's loop.
+ * proportion to the input: the statement, the largest row that it has read, and what the schema adds to the row's JSON
+ * text. Confined to the shard's loop.
  */
 public final class EvaluationBudget {
     // The limits are multiples of the largest request.
@@ -22,7 +23,7 @@ public final class EvaluationBudget {
     /** JSON text has lower limits, because a byte of it takes about ten times as long as a copied one. */
     private static final long BASE_JSON_BYTES = 1 << 20;
 
-    /** Applies to a statement's bytes in both limits, and to a row's bytes in that of JSON text. */
+    /** Applies to the bytes of the statement and the schema in both limits, and to a row's bytes in that of JSON text. */
     private static final long EXPANSION_FACTOR = 32;
 
     private static final long BASE_STEP_BYTES = 256 << 10;
@@ -34,6 +35,7 @@ public final class EvaluationBudget {
     private final long statementBytes;
     private boolean limitsRowWork;
     private long maxRowBytes;
+    private long rowSchemaBytes;
     private long rowWorkBytes;
     private long rowJsonBytes;
     private long stepResultBytes;
@@ -77,7 +79,9 @@ public final class EvaluationBudget {
             checkLimit(
                     "Bytes that the statement's expressions process for one row",
                     rowWorkBytes,
-                    BASE_ROW_WORK_BYTES + EXPANSION_FACTOR * statementBytes + ROW_WORK_PER_ROW_BYTE * maxRowBytes);
+                    BASE_ROW_WORK_BYTES
+                            + EXPANSION_FACTOR * (statementBytes + rowSchemaBytes)
+                            + ROW_WORK_PER_ROW_BYTE * maxRowBytes);
         }
     }
 
@@ -87,7 +91,12 @@ public final class EvaluationBudget {
         checkLimit(
                 "Bytes of JSON text that the statement generates for one row, or for a write,",
                 rowJsonBytes,
-                BASE_JSON_BYTES + EXPANSION_FACTOR * (statementBytes + maxRowBytes));
+                BASE_JSON_BYTES + EXPANSION_FACTOR * (statementBytes + rowSchemaBytes + maxRowBytes));
+    }
+
+    /** Counts input that JSON text takes from a type instead of a value: a field's name, or an omitted component. */
+    public void addSchemaInput(long byteCount) {
+        rowSchemaBytes += byteCount;
     }
 
     private static void checkLimit(String subject, long byteCount, long maxBytes) {
@@ -104,6 +113,7 @@ public final class EvaluationBudget {
     /** @param rowBytes includes the row's keys and static columns */
     public void beginRow(int rowBytes) {
         maxRowBytes = Math.max(maxRowBytes, rowBytes);
+        rowSchemaBytes = 0;
         rowWorkBytes = 0;
         rowJsonBytes = 0;
     }

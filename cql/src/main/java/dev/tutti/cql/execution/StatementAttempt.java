@@ -46,6 +46,7 @@ public final class StatementAttempt {
     private byte[] @Nullable [] values = QueryOptions.DEFAULT.values();
     private byte[] @Nullable [] derivedValues = values;
     private @Nullable EvaluationBudget budget;
+    private @Nullable RowValueCache rowValueCache;
     private @Nullable ResultMemory resultMemory;
     private @Nullable RequestTime time;
     private boolean hasTimeFunction;
@@ -166,6 +167,18 @@ public final class StatementAttempt {
             budget = new EvaluationBudget(shard.getSettings().maxRequestBytes(), context.getStatementBytes());
         }
         return budget;
+    }
+
+    public RowValueCache getRowValueCache() {
+        if (rowValueCache == null) {
+            rowValueCache = new RowValueCache();
+        }
+        return rowValueCache;
+    }
+
+    /** Must follow the evaluation of a row's selectors. */
+    public void clearRowValueCache() {
+        rowValueCache = null;
     }
 
     /** Holds byteCount more of the node's memory until the attempt ends, or throws Overloaded. */

@@ -34,9 +34,10 @@ final class Aggregation {
             accumulator.addRow(attempt);
             heldBytes += accumulator.getHeldBytes();
             if (!attempt.getResultMemory().tryHoldResponse(heldBytes)) {
-                return;
+                break;
             }
         }
+        attempt.clearRowValueCache();
     }
 
     /** Makes the results the values of the selectors' {@link dev.tutti.cql.term.Term.DerivedValue} terms. */

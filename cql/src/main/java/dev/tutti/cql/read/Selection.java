@@ -197,8 +197,9 @@ record Selection(
                         "Use paging or select less: result size", output.length(), maxOutputLength);
             }
             if (!memory.tryHoldResponse(output.length())) {
-                return;
+                break;
             }
         }
+        attempt.clearRowValueCache();
     }
 }

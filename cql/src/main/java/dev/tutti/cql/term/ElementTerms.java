@@ -2,7 +2,6 @@ package dev.tutti.cql.term;
 
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
-import dev.tutti.core.bytes.Bytes;
 import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.Wire;
@@ -15,22 +14,23 @@ final class ElementTerms {
     private ElementTerms() {}
 
     /** The element of a set, or the value of a map, that has key; null if there is none. */
-    record Element(Term collection, CollectionType type, Term key) implements Term {
+    record Element(Term container, CollectionType type, Term key) implements Term.Part {
         @Override
-        public byte @Nullable [] evaluate(StatementAttempt attempt) {
+        public @Nullable ByteReader openValue(StatementAttempt attempt) {
             byte[] orderedKey = encodeKey(attempt, type, key.evaluateRequired(attempt, "an element's key"));
-            byte[] value = collection.evaluateArgument(attempt);
-            if (value == null) {
+            Entries entries = Entries.open(attempt, container, type);
+            if (entries == null) {
                 return null;
             }
-            var entries = new ByteReader(selectEntries(attempt, type, value, orderedKey, orderedKey));
-            if (entries.readInt() == 0) {
+            int index = entries.countKeysBelow(orderedKey, false);
+            if (index == entries.getCount() || entries.compareKey(index, orderedKey) != 0) {
                 return null;
             }
+            ByteReader entry = entries.openRange(index, index + 1);
             if (type.kind() == CollectionType.Kind.MAP) {
-                entries.skip(entries.readInt());
+                entry.skip(entry.readInt());
             }
-            return Wire.readBytes(entries);
+            return Term.Part.openBytes(entry);
         }
     }
 
@@ -44,12 +44,22 @@ final class ElementTerms {
         public byte @Nullable [] evaluate(StatementAttempt attempt) {
             byte[] firstKey = evaluateBound(attempt, first);
             byte[] lastKey = evaluateBound(attempt, last);
-            byte[] value = collection.evaluateArgument(attempt);
-            if (value == null) {
+            Entries entries = Entries.open(attempt, collection, type);
+            if (entries == null) {
                 return null;
             }
-            byte[] entries = selectEntries(attempt, type, value, firstKey, lastKey);
-            return type.isMultiCell() && Bytes.getInt(entries, 0) == 0 ? null : entries;
+            int startIndex = firstKey == null ? 0 : entries.countKeysBelow(firstKey, false);
+            int endIndex =
+                    lastKey == null ? entries.getCount() : Math.max(startIndex, entries.countKeysBelow(lastKey, true));
+            if (startIndex == endIndex && type.isMultiCell()) {
+                return null;
+            }
+            ByteReader range = entries.openRange(startIndex, endIndex);
+            attempt.getBudget().addWork(range.remaining());
+            return new ByteWriter()
+                    .writeInt(endIndex - startIndex)
+                    .writeBytes(range.array(), range.position(), range.remaining())
+                    .toByteArray();
         }
 
         private byte @Nullable [] evaluateBound(StatementAttempt attempt, @Nullable Term bound) {
@@ -67,33 +77,72 @@ final class ElementTerms {
         return orderedKey;
     }
 
-    /** Returns the collection of value's entries between two ordered keys; a null key is an open bound. */
-    private static byte[] selectEntries(
-            StatementAttempt attempt,
-            CollectionType type,
-            byte[] value,
-            byte @Nullable [] firstKey,
-            byte @Nullable [] lastKey) {
-        var input = new ByteReader(value);
-        var output = new ByteWriter().writeInt(0);
-        int selectedCount = 0;
-        for (int remainingCount = input.readInt(); remainingCount > 0; remainingCount--) {
-            int entryOffset = input.position();
-            int keyLength = input.readInt();
-            int keyOffset = input.skip(keyLength);
-            byte[] key = encodeKey(attempt, type, Arrays.copyOfRange(value, keyOffset, keyOffset + keyLength));
-            if (type.kind() == CollectionType.Kind.MAP) {
-                input.skip(input.readInt());
+    /**
+     * A serialized set or map, whose entries are sorted by key.
+     *
+     * @param offsets where each entry starts in array, followed by where the last one ends
+     */
+    private record Entries(StatementAttempt attempt, CollectionType type, byte[] array, int[] offsets) {
+        /** Returns null if the value of collection is null. */
+        static @Nullable Entries open(StatementAttempt attempt, Term collection, CollectionType type) {
+            ByteReader value = collection.openValue(attempt);
+            if (value == null) {
+                return null;
             }
-            if (lastKey != null && Arrays.compareUnsigned(key, lastKey) > 0) {
-                break;
+            Term root = collection;
+            while (root instanceof Term.Part part) {
+                root = part.container();
             }
-            if (firstKey == null || Arrays.compareUnsigned(key, firstKey) >= 0) {
-                output.writeBytes(value, entryOffset, input.position() - entryOffset);
-                selectedCount++;
-            }
+            // A slice is a new array for each selector, which the cache would only retain.
+            int[] offsets = root instanceof Term.ColumnValue
+                    ? attempt.getRowValueCache()
+                            .getEntryOffsets(value.array(), value.position(), () -> findOffsets(attempt, type, value))
+                    : findOffsets(attempt, type, value);
+            return new Entries(attempt, type, value.array(), offsets);
         }
-        Bytes.putInt(output.array(), 0, selectedCount);
-        return output.toByteArray();
+
+        private static int[] findOffsets(StatementAttempt attempt, CollectionType type, ByteReader value) {
+            var offsets = new int[value.readInt() + 1];
+            attempt.getBudget().addWork((long) Integer.BYTES * offsets.length);
+            offsets[0] = value.position();
+            for (int index = 1; index < offsets.length; index++) {
+                value.skip(value.readInt());
+                if (type.kind() == CollectionType.Kind.MAP) {
+                    value.skip(value.readInt());
+                }
+                offsets[index] = value.position();
+            }
+            return offsets;
+        }
+
+        int getCount() {
+            return offsets.length - 1;
+        }
+
+        /** Returns a reader of the entries from startIndex, inclusive, to endIndex, exclusive. */
+        ByteReader openRange(int startIndex, int endIndex) {
+            return new ByteReader(array, offsets[startIndex], offsets[endIndex] - offsets[startIndex]);
+        }
+
+        int compareKey(int index, byte[] orderedKey) {
+            ByteReader entry = openRange(index, index + 1);
+            return Arrays.compareUnsigned(encodeKey(attempt, type, entry.readBytes(entry.readInt())), orderedKey);
+        }
+
+        /** Counts the keys below orderedKey by binary search, and with isInclusive also an equal one. */
+        int countKeysBelow(byte[] orderedKey, boolean isInclusive) {
+            int low = 0;
+            int high = getCount();
+            while (low < high) {
+                int middle = (low + high) >>> 1;
+                int order = compareKey(middle, orderedKey);
+                if (order < 0 || (order == 0 && isInclusive)) {
+                    low = middle + 1;
+                } else {
+                    high = middle;
+                }
+            }
+            return low;
+        }
     }
 }

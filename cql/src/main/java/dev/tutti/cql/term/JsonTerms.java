@@ -31,7 +31,7 @@ public final class JsonTerms {
         }
 
         JsonEncoder createEncoder() {
-            return new JsonEncoder(this::holdText, budget::addWork);
+            return new JsonEncoder(this::holdText, budget::addWork, budget::addSchemaInput);
         }
 
         JsonDecoder createDecoder() {

@@ -26,6 +26,12 @@ public interface Term {
      */
     byte @Nullable [] evaluate(StatementAttempt attempt);
 
+    /** Returns a reader of the value, or null, for a selector of a part. Parts of a row are not copied. */
+    default @Nullable ByteReader openValue(StatementAttempt attempt) {
+        byte[] value = evaluateArgument(attempt);
+        return value == null ? null : new ByteReader(value);
+    }
+
     /** Appends the value as [bytes]. */
     default void writeValue(StatementAttempt attempt, ByteWriter output) {
         Wire.writeBytes(output, evaluate(attempt));
@@ -107,6 +113,16 @@ public interface Term {
         public void writeValue(StatementAttempt attempt, ByteWriter output) {
             attempt.getShard().getRowView().writeValue(column, output);
         }
+
+        /** A value of length zero has no parts, and is returned as null. */
+        @Override
+        public @Nullable ByteReader openValue(StatementAttempt attempt) {
+            ByteReader value = column.type().isMultiCell()
+                    ? new ByteReader(attempt.getRowValueCache()
+                            .getValue(column, () -> Objects.requireNonNullElse(evaluate(attempt), Bytes.EMPTY)))
+                    : attempt.getShard().getRowView().openValue(column.id());
+            return value.hasRemaining() ? value : null;
+        }
     }
 
     /** A list, set or map literal, as its flat sequence of items. */
@@ -124,18 +140,35 @@ public interface Term {
         }
     }
 
-    /** A field of a user-defined value. */
-    record FieldValue(Term container, int fieldIndex) implements Term {
+    /** A term that locates its value within that of another, and copies only its own. */
+    interface Part extends Term {
+        Term container();
+
         @Override
-        public byte @Nullable [] evaluate(StatementAttempt attempt) {
-            // A column is not copied, since its other fields may be large.
-            ByteReader value = container instanceof ColumnValue(Column column)
-                            && !column.type().isMultiCell()
-                    ? attempt.getShard().getRowView().openValue(column.id())
-                    : new ByteReader(Objects.requireNonNullElse(container.evaluate(attempt), Bytes.EMPTY));
-            byte[] field = UserType.readField(value, fieldIndex);
-            attempt.getBudget().addWork((long) Integer.BYTES * fieldIndex + (field == null ? 0 : field.length));
-            return field;
+        @Nullable
+        ByteReader openValue(StatementAttempt attempt);
+
+        @Override
+        default byte @Nullable [] evaluate(StatementAttempt attempt) {
+            ByteReader value = openValue(attempt);
+            attempt.getBudget().addWork(value == null ? 0 : value.remaining());
+            return value == null ? null : value.readBytes(value.remaining());
+        }
+
+        /** Returns a reader of the [bytes] at input's position, or null for a null value. */
+        static @Nullable ByteReader openBytes(ByteReader input) {
+            int length = input.readInt();
+            return length < 0 ? null : new ByteReader(input.array(), input.skip(length), length);
+        }
+    }
+
+    /** A field of a user-defined value. */
+    record FieldValue(Term container, int fieldIndex) implements Part {
+        @Override
+        public @Nullable ByteReader openValue(StatementAttempt attempt) {
+            ByteReader value = container.openValue(attempt);
+            attempt.getBudget().addWork((long) Integer.BYTES * fieldIndex);
+            return value != null && UserType.skipToField(value, fieldIndex) ? Part.openBytes(value) : null;
         }
     }
 

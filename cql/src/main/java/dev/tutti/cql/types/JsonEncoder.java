@@ -53,16 +53,20 @@ public final class JsonEncoder {
 
     private final LongConsumer memoryLimiter;
     private final LongConsumer workLimiter;
+    private final LongConsumer schemaCounter;
 
     /**
      * Both limiters end the encoding by throwing. The text can be far longer than its value, as for nested map keys.
      *
      * @param memoryLimiter takes the length of each part of the text before it is buffered
      * @param workLimiter takes the cost of each scalar
+     * @param schemaCounter takes the length of what the text has and the value does not store: a name, or an omitted
+     *     component
      */
-    public JsonEncoder(LongConsumer memoryLimiter, LongConsumer workLimiter) {
+    public JsonEncoder(LongConsumer memoryLimiter, LongConsumer workLimiter, LongConsumer schemaCounter) {
         this.memoryLimiter = memoryLimiter;
         this.workLimiter = workLimiter;
+        this.schemaCounter = schemaCounter;
     }
 
     public byte[] encodeValue(CqlType type, byte @Nullable [] value) {
@@ -91,7 +95,7 @@ public final class JsonEncoder {
     }
 
     private void writeValue(JsonGenerator generator, CqlType type, byte @Nullable [] value) throws IOException {
-        workLimiter.accept(value == null ? 0 : Numbers.estimateCost(type, value));
+        workLimiter.accept(value == null ? 0 : Numbers.estimateFormatCost(type, value));
         if (value == null) {
             generator.writeNull();
             return;
@@ -116,8 +120,9 @@ public final class JsonEncoder {
         }
     }
 
-    private static IntFunction<byte @Nullable []> splitComponents(TupleType type, byte[] value) {
+    private IntFunction<byte @Nullable []> splitComponents(TupleType type, byte[] value) {
         List<byte @Nullable []> components = type.split(value);
+        schemaCounter.accept((long) Integer.BYTES * (type.componentTypes().size() - components.size()));
         return index -> index < components.size() ? components.get(index) : null;
     }
 
@@ -151,6 +156,7 @@ public final class JsonEncoder {
         generator.writeStartObject();
         for (int index = 0; index < names.size(); index++) {
             String name = names.get(index);
+            schemaCounter.accept(name.length());
             generator.writeFieldName(name.equals(name.toLowerCase(Locale.ROOT)) ? name : '"' + name + '"');
             writeValue(generator, types.get(index), getValue.apply(index));
         }

@@ -24,13 +24,18 @@ public final class Numbers {
                 };
     }
 
-    /** Returns the work of computing with value or of formatting it, in units of one copied byte. */
+    /** Returns the work of computing with value or of casting it, in units of one copied byte. */
     public static long estimateCost(CqlType type, byte[] value) {
         if (type != NativeType.VARINT && (type != NativeType.DECIMAL || value.length == 0)) {
             return value.length;
         }
         long scale = type == NativeType.DECIMAL ? Math.abs((long) Bytes.getInt(value, 0)) : 0;
         return COST_PER_DIGIT * Math.min(value.length + scale, MAX_MAGNITUDE);
+    }
+
+    /** Like {@link #estimateCost}, for formatting. The scale of a decimal only becomes an exponent. */
+    static long estimateFormatCost(CqlType type, byte[] value) {
+        return estimateCost(type == NativeType.DECIMAL ? NativeType.VARINT : type, value);
     }
 
     /** Decodes a value that is not empty, for arithmetic. */

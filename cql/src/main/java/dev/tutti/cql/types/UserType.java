@@ -130,10 +130,15 @@ public final class UserType implements CqlType {
 
     /** Returns a field of a valid value; one that was added after value was written is null. */
     public static byte @Nullable [] readField(ByteReader value, int fieldIndex) {
+        return skipToField(value, fieldIndex) ? Wire.readBytes(value) : null;
+    }
+
+    /** Moves value to the [bytes] of a field, and returns false if it ends before them. */
+    public static boolean skipToField(ByteReader value, int fieldIndex) {
         for (int index = 0; index < fieldIndex && value.hasRemaining(); index++) {
             value.skip(Math.max(value.readInt(), 0));
         }
-        return value.hasRemaining() ? Wire.readBytes(value) : null;
+        return value.hasRemaining();
     }
 
     @Override
