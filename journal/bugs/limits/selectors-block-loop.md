@@ -15,7 +15,7 @@ Each read in flight then took such a turn in every iteration.
 
 **Rejected.** Evaluating on a worker: the terms read the shard's `RowView`, and the work would still take a processor for seconds. A limit on the depth of `toJson`: nested map keys double too, and many selectors multiply.
 
-**Cost.** Statements beyond the new [limits](../../../docs/reference/limits.md) get `Invalid`. A read updates three more fields per row, which was not measured. Expensive reads that run together lose up to a fifth of their speed.
+**Cost.** Statements beyond the new [limits](../../../docs/reference/limits.md) get `Invalid`, which at first [included valid reads](row-limits-refuse-valid-reads.md). A read updates three more fields per row, which was not measured. Expensive reads that run together lose up to a fifth of their speed.
 
 **What remains.** A role that can store a row of 1 MiB can still make one step process 224 MiB of copies, or 33 MiB of JSON text.
 

@@ -26,4 +26,11 @@ The slices need `ELEMENT_SLICES`.
 ## What remains
 
 A list has no selector for a part. One by index would have to count the live elements of the merged replicas, which needs them all. `readsListThatWritesHaveGrown` is expected to fail.
-A scan without a partition key, and a filter on the collection, still read it whole.
+A whole read of a set or map fails in the same way, and so does a filter on it.
+
+Two more cases failed on a real node with a map of 70 MB, and have no test yet. No fix has been tried.
+
+- `SELECT m[21], m[699]` reads the one slice that spans both keys.
+- A conditional write reads its whole row. `IF m[5] != 'q'`, a condition on another column, `IF EXISTS` and `IF NOT EXISTS` were all refused.
+
+A scan with `m[5]` was served.
