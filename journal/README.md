@@ -404,6 +404,7 @@
 - [A long prepared statement was compiled on the loop after each schema change](bugs/limits/recompilation-on-the-loop.md)
 - [One statement that repeats a value stopped the node](bugs/limits/repeated-value-expansion.md)
 - [Each reset connection logged a warning](bugs/limits/reset-connection-log-flood.md)
+- [The limits on a row's work refused valid reads](bugs/limits/row-limits-refuse-valid-reads.md)
 - [Expensive selectors blocked the loop](bugs/limits/selectors-block-loop.md)
 - [SIGTERM waited for the start of the warm-up's scratch cluster](bugs/limits/sigterm-waits-for-warm-up.md)
 - [`COPY FROM` and scans behind deleted partitions were slow](bugs/limits/slow-import-and-scan.md)
