@@ -330,6 +330,7 @@
 - [A restored node discarded the writes of ranges that had moved](bugs/disk-proofs/restored-node-discards-moved-ranges.md)
 - [A node that returned to its former machine served stale reads](bugs/disk-proofs/return-to-old-address-stale-reads.md)
 - [An old disk answered for a keyspace that was newer than its copy](bugs/disk-proofs/rollback-forgotten-for-later-keyspace.md)
+- [The status permitted a reboot before the replicas were durably covered](bugs/disk-proofs/status-permits-reboot-too-early.md)
 - [Swapped addresses made intact disks look rolled back](bugs/disk-proofs/swapped-address-false-rollback.md)
 - [`trust-disk --all` failed for a node that was down](bugs/disk-proofs/trust-disk-all-dead-node.md)
 - [`trust-disk --all` waited for ever for a hung node](bugs/disk-proofs/trust-disk-all-hung-node.md)

@@ -148,6 +148,7 @@ class RollingRestartStepsTest {
                 0,
                 0,
                 0,
+                0,
                 false,
                 List.of(),
                 List.of(),

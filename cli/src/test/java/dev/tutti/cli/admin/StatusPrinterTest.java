@@ -38,6 +38,7 @@ class StatusPrinterTest {
                 0,
                 0,
                 0,
+                0,
                 isAcceptorFenced,
                 List.of(),
                 List.of(),

@@ -24,6 +24,8 @@ public enum ClusterFeature {
     LIVE_ACCEPTOR_SELECTION(6),
     /** An exclusion also applies to a node that gossip reports alive, but whose start keeps failing. */
     EXCLUSION_OF_STARTING_NODES(6),
+    /** A node's status report has the epoch that its shards have applied. */
+    EPOCHS_IN_REPORTS(6),
     /** Shards send through a third node where a quorum needs a broken link. */
     RELAYED_MESSAGES(6),
     /** The proposer of a conditional update asks its coordinator whether that still waits. */

@@ -6,8 +6,9 @@ import java.util.List;
 /**
  * A snapshot of one shard's convergence state. Counters start at zero when the node starts.
  *
+ * @param epoch that of the metadata which the shard has applied
  * @param rangeCount the (keyspace, range) units that the shard replicates
- * @param uncoveredRangeCount those from which a peer is excluded, and in which this replica is not covered yet
+ * @param uncoveredRangeCount those from which a peer is excluded, and for which the log does not have this replica's covered mark yet
  * @param minWatermarkMicros the lowest range watermark as a wall time, or the present if rangeCount is zero
  * @param watermarkLagMillis the age of minWatermarkMicros
  * @param laggingPeers the peers that hold watermarks, and so tombstone purging, back
@@ -15,6 +16,7 @@ import java.util.List;
  * @param catchUps the pulls of what this shard missed during an absence
  */
 public record ConvergenceStatus(
+        long epoch,
         int rangeCount,
         int uncoveredRangeCount,
         long minWatermarkMicros,

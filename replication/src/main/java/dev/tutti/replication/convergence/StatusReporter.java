@@ -55,6 +55,7 @@ record StatusReporter(
             }
         }
         return new ConvergenceStatus(
+                context.getMetadata().getEpoch(),
                 table.getReplicas().size(),
                 table.getKeyspaces().stream()
                         .mapToInt(keyspace -> keyspace.countUncovered(table.getNodeId()))

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param tombstoneCount tombstones on disk that are not purged yet
  * @param unreadyRangeCount ranges that the node has yet to confirm or rebuild
  * @param uncoveredRangeCount ranges with an excluded peer in which the node may lack a write acknowledged at QUORUM
+ * @param epoch the lowest one that a shard has applied. uncoveredRangeCount omits later exclusions
  * @param isAcceptorFenced whether the node is a metadata acceptor that may not vote yet
  * @param moves the bootstraps and rebuilds
  * @param catchUps the pulls of what the node missed during an absence
@@ -37,6 +38,7 @@ public record NodeReport(
         long clockOffsetMicros,
         int unreadyRangeCount,
         @JsonProperty(required = false) int uncoveredRangeCount,
+        @JsonProperty(required = false) long epoch,
         @JsonProperty(required = false) boolean isAcceptorFenced,
         List<UnavailableRanges> unavailableRanges,
         List<Transfer> moves,

@@ -4,6 +4,7 @@ import dev.tutti.cluster.absence.RebootTolerance;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.NodeState;
+import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.server.api.MemberStatus;
 import dev.tutti.server.api.NodeReport;
 import java.util.ArrayList;
@@ -68,8 +69,7 @@ record ExclusionWarnings(ClusterMetadata metadata, Map<Integer, NodeReport> repo
             return TOO_FEW_ACCEPTORS + " to confirm that to the replicas that have rebooted. Start it, or run"
                     + " `tutti trust-disk --all --not-restored` if no disk was restored from an image";
         }
-        if (!replicas.stream()
-                .allMatch(node -> matchesReport(node.id(), report -> report.uncoveredRangeCount() == 0))) {
+        if (!replicas.stream().allMatch(node -> matchesReport(node.id(), this::isCovered))) {
             return UNCOVERED;
         }
         if (!unprotected.isEmpty()) {
@@ -87,6 +87,12 @@ record ExclusionWarnings(ClusterMetadata metadata, Map<Integer, NodeReport> repo
         return racks.isEmpty()
                 ? COVERED + ", or of a whole rack"
                 : COVERED + ", but not of a whole rack (" + String.join(", ", racks) + ")";
+    }
+
+    /** A node that has yet to apply an exclusion reports no uncovered range for it. */
+    private boolean isCovered(NodeReport report) {
+        return report.uncoveredRangeCount() == 0
+                && (report.epoch() >= metadata.getEpoch() || !metadata.isEnabled(ClusterFeature.EPOCHS_IN_REPORTS));
     }
 
     private static boolean hasUnreadableRange(NodeReport report) {

@@ -77,6 +77,10 @@ record NodeSample(
                 cluster.clockOffsetMicros(),
                 getUnreadyRangeCount(),
                 getUncoveredRangeCount(),
+                shards.stream()
+                        .mapToLong(shard -> shard.convergence().epoch())
+                        .min()
+                        .orElse(0),
                 cluster.isAcceptorFenced(),
                 shards.stream()
                         .flatMap(shard -> shard.convergence().unavailableRanges().stream())

@@ -92,6 +92,21 @@ class StatusSummarizerTest {
     }
 
     @Test
+    void permitsNoRebootUntilEveryReplicaHasAppliedTheExclusion() {
+        ClusterMetadata metadata = excludeRack(6, 3);
+        NodeReport current = TestReports.createReportAtEpoch(metadata.getEpoch());
+        NodeReport lagging = TestReports.createReportAtEpoch(metadata.getEpoch() - 1);
+
+        assertThat(summarize(metadata, node -> node.id() % 3 == 0 ? null : current)
+                        .warnings())
+                .anyMatch(warning -> warning.contains("would survive"));
+        assertThat(summarize(metadata, node -> node.id() % 3 == 0 ? null : node.id() % 3 == 1 ? lagging : current)
+                        .warnings())
+                .anyMatch(warning -> warning.contains("would not yet survive"))
+                .noneMatch(warning -> warning.contains("would survive"));
+    }
+
+    @Test
     void namesTheRebootsThatTheAcceptorsCouldNotConfirm() {
         assertThat(summarize(excludeRack(6, 3), node -> node.id() % 3 == 0 ? null : IDLE)
                         .warnings())

@@ -29,6 +29,8 @@ public final class TestReports {
             List.of(new TopUsage.Load(MARKUP_ROLE, 2, 1 << 10)),
             List.of(new TopUsage.LargePartition("zolt.likes", Long.MAX_VALUE - 1, 3L << 30)));
 
+    private static final long LATEST_EPOCH = 1_000;
+
     public static final int RANGE_COUNT = 1_024;
 
     private TestReports() {}
@@ -60,13 +62,29 @@ public final class TestReports {
             NodeReport.Traffic traffic,
             List<NodeReport.UnavailableRanges> unavailableRanges,
             List<Transfer> catchUps) {
-        return createReport(state, traffic, unavailableRanges, List.of(), catchUps, 4_000, false, false, 3_600);
+        return createReport(
+                state, traffic, unavailableRanges, List.of(), catchUps, 4_000, false, false, 3_600, LATEST_EPOCH);
     }
 
     public static NodeReport createIdleReport(List<Transfer> moves, long repairLagMillis, boolean isDiskFull) {
         var traffic = new NodeReport.Traffic(0, 0, 0, List.of(), List.of());
         return createReport(
-                ProcessState.SERVING, traffic, List.of(), moves, List.of(), repairLagMillis, isDiskFull, false, 3_600);
+                ProcessState.SERVING,
+                traffic,
+                List.of(),
+                moves,
+                List.of(),
+                repairLagMillis,
+                isDiskFull,
+                false,
+                3_600,
+                LATEST_EPOCH);
+    }
+
+    static NodeReport createReportAtEpoch(long epoch) {
+        var traffic = new NodeReport.Traffic(0, 0, 0, List.of(), List.of());
+        return createReport(
+                ProcessState.SERVING, traffic, List.of(), List.of(), List.of(), 4_000, false, false, 3_600, epoch);
     }
 
     static NodeReport createCatchUpReport(long receivedBytes, long repairLagMillis, long uptimeSeconds) {
@@ -81,7 +99,8 @@ public final class TestReports {
                 repairLagMillis,
                 false,
                 false,
-                uptimeSeconds);
+                uptimeSeconds,
+                LATEST_EPOCH);
     }
 
     private static NodeReport createReport(
@@ -93,7 +112,8 @@ public final class TestReports {
             long repairLagMillis,
             boolean isDiskFull,
             boolean isAcceptorFenced,
-            long uptimeSeconds) {
+            long uptimeSeconds,
+            long epoch) {
         return new NodeReport(
                 state,
                 true,
@@ -111,6 +131,7 @@ public final class TestReports {
                 0,
                 0,
                 0,
+                epoch,
                 isAcceptorFenced,
                 unavailableRanges,
                 moves,
@@ -124,7 +145,16 @@ public final class TestReports {
         var ranges = new NodeReport.UnavailableRanges(keyspaceId, new byte[] {1}, new byte[] {1}, new byte[0]);
         var traffic = new NodeReport.Traffic(0, 0, 0, List.of(), List.of());
         return createReport(
-                ProcessState.SERVING, traffic, List.of(ranges), List.of(), List.of(), 4_000, false, true, 3_600);
+                ProcessState.SERVING,
+                traffic,
+                List.of(ranges),
+                List.of(),
+                List.of(),
+                4_000,
+                false,
+                true,
+                3_600,
+                LATEST_EPOCH);
     }
 
     public static NodeReport createReport(NodeReport.Traffic traffic) {

@@ -196,7 +196,10 @@ public final class KeyspaceReplicas {
                 .mapToObj(replicas::get);
     }
 
-    /** Counts the replicas that are neither {@link RangeReplica#isCovered covered} nor excluded, although a peer is. */
+    /**
+     * Counts the replicas that are not excluded although a peer is, and that would not be {@link RangeReplica#isCovered covered}
+     * after a power loss.
+     */
     public int countUncovered(int localNodeId) {
         RangeTable<ReplicaSet> sets = replicaSets;
         if (sets == null || sets.streamValues().noneMatch(ReplicaSet::hasExclusion)) {
@@ -206,7 +209,7 @@ public final class KeyspaceReplicas {
         return (int) IntStream.range(0, replicas.size())
                 .filter(row -> {
                     ReplicaSet set = sets.get((int) columns.get(RANGE, row));
-                    return columns.get(ReplicaColumns.COVERED_EPOCH, row) < set.exclusionEpoch()
+                    return columns.get(ReplicaColumns.DURABLE_COVERED_EPOCH, row) < set.exclusionEpoch()
                             && !set.isExcluded(localNodeId);
                 })
                 .count();
@@ -280,8 +283,7 @@ public final class KeyspaceReplicas {
             int range = (int) stored[RANGE][row];
             RangeReplica replica = getReplica(range);
             if (replica != null && replica.getAdmissionEpoch() == stored[ADMISSION_EPOCH][row]) {
-                replica.restore(stored, row, rebuildMarks[row]);
-                replica.markCovered(coveredEpochs[row]);
+                replica.restore(stored, row, rebuildMarks[row], coveredEpochs[row]);
             } else {
                 storedObsoleteRanges.set(range);
                 if (stored[ReplicaColumns.PHASE][row] == ReplicaState.Phase.WHOLE.code) {
@@ -305,21 +307,26 @@ public final class KeyspaceReplicas {
         }
     }
 
-    /** Returns the action that makes the present HLC times the durable ones, for when they have been logged. */
+    /** Returns the action that makes the present HLC times and covered epochs the durable ones, for when they have been logged. */
     Runnable captureHlcTimes() {
         ReplicaColumns captured = columns;
         long[] completeHlcTimes = captured.getColumn(COMPLETE_HLC_TIME).clone();
         long[] watermarks = captured.getColumn(WATERMARK).clone();
+        long[] coveredEpochs = captured.getColumn(ReplicaColumns.COVERED_EPOCH).clone();
         // A change of replicas replaces the columns, and is followed by a save of its own.
         return () -> {
             for (int row = 0; row < watermarks.length; row++) {
                 long completeHlcTime = Math.max(captured.get(DURABLE_COMPLETE_HLC_TIME, row), completeHlcTimes[row]);
-                // A rebuild may have reset completeHlcTime in the meantime.
+                // A rebuild may have reset completeHlcTime and the covered epoch in the meantime.
                 captured.set(
                         DURABLE_COMPLETE_HLC_TIME,
                         row,
                         Math.min(completeHlcTime, captured.get(COMPLETE_HLC_TIME, row)));
                 captured.raise(DURABLE_WATERMARK, row, watermarks[row]);
+                captured.raise(
+                        ReplicaColumns.DURABLE_COVERED_EPOCH,
+                        row,
+                        Math.min(coveredEpochs[row], captured.get(ReplicaColumns.COVERED_EPOCH, row)));
             }
             indexDurableWatermarks();
         };

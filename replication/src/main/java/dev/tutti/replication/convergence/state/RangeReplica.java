@@ -6,6 +6,7 @@ import static dev.tutti.replication.convergence.state.ReplicaColumns.COMPLETE_HL
 import static dev.tutti.replication.convergence.state.ReplicaColumns.COVERED_EPOCH;
 import static dev.tutti.replication.convergence.state.ReplicaColumns.DISCARD_BOUND;
 import static dev.tutti.replication.convergence.state.ReplicaColumns.DURABLE_COMPLETE_HLC_TIME;
+import static dev.tutti.replication.convergence.state.ReplicaColumns.DURABLE_COVERED_EPOCH;
 import static dev.tutti.replication.convergence.state.ReplicaColumns.DURABLE_WATERMARK;
 import static dev.tutti.replication.convergence.state.ReplicaColumns.IS_NEW_MEMBER;
 import static dev.tutti.replication.convergence.state.ReplicaColumns.IS_WAITING;
@@ -133,6 +134,7 @@ public final class RangeReplica {
         columns.set(COMPLETE_HLC_TIME, row, NO_WATERMARK);
         columns.set(DURABLE_COMPLETE_HLC_TIME, row, NO_WATERMARK);
         columns.set(COVERED_EPOCH, row, 0);
+        columns.set(DURABLE_COVERED_EPOCH, row, 0);
         clearMark(RebuildMark.HAS_QUORUM_WRITES);
         total.distrustWrites();
         transitionTo(ReplicaState.REBUILD_DISCARDING);
@@ -238,7 +240,9 @@ public final class RangeReplica {
     }
 
     /** Replaces the admission's state with that in a row of stored columns, before the replica is used. */
-    void restore(long[][] stored, int storedRow, long rebuildMarks) {
+    void restore(long[][] stored, int storedRow, long rebuildMarks, long coveredEpoch) {
+        columns.set(COVERED_EPOCH, row, coveredEpoch);
+        columns.set(DURABLE_COVERED_EPOCH, row, coveredEpoch);
         columns.set(ReplicaColumns.REBUILD_MARKS, row, rebuildMarks);
         for (int column : new int[] {IS_NEW_MEMBER, DISCARD_BOUND, COMPLETE_HLC_TIME, WATERMARK}) {
             columns.set(column, row, stored[column][storedRow]);

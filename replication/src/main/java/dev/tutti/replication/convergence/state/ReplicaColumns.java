@@ -35,7 +35,10 @@ final class ReplicaColumns {
     /** The bits of {@link RebuildMark}. They are stored apart from the first columns. */
     static final int REBUILD_MARKS = 14;
 
-    private static final int COLUMN_COUNT = 15;
+    /** The part of {@link #COVERED_EPOCH} that the log has synced, and that therefore outlasts a power loss. */
+    static final int DURABLE_COVERED_EPOCH = 15;
+
+    private static final int COLUMN_COUNT = 16;
 
     private final long[][] values;
 

@@ -89,7 +89,7 @@ public final class StateStore {
 
     /**
      * Logs the state of all replicas and observed log positions now. When it is durable, the replicas' durable HLC
-     * times are raised and the future completes.
+     * times and covered epochs are raised and the future completes.
      */
     public CompletableFuture<Void> saveReplicas(ReplicaTable table) {
         table.reportUnpulledRetirements();

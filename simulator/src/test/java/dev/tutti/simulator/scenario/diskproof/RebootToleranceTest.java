@@ -105,6 +105,37 @@ class RebootToleranceTest {
         }
     }
 
+    /** With two racks, the rebooted one has both remaining replicas of some ranges, so no peer can cover them again. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void servesQuorumAfterRackRebootAsSoonAsStatusPermitsIt(int absentIndex) {
+        formCluster(List.of(4, 3));
+        List<SimulatedNode> absent = List.of(scenario.getNode(absentIndex));
+        List<SimulatedNode> rack = cluster.listNodes(node -> node.getRack().equals("rack1"));
+        // The replicas in the rack become covered last, and at nearly the same time.
+        List<String> rackAddresses =
+                rack.stream().map(SimulatedNode::getAddress).toList();
+        scenario.simulation
+                .getNetwork()
+                .setDropFilter(message -> message.getRpcMethod().startsWith("round")
+                        && rackAddresses.contains(message.sender().address())
+                        && rackAddresses.contains(message.target().address()));
+        absent.getFirst().getMachine().losePower();
+        scenario.simulation.runFor(EXCLUSION_TIME);
+        scenario.simulation.getNetwork().setDropFilter(_ -> false);
+
+        scenario.simulation.runUntil(() -> cluster.findUncoveredState(absent).isEmpty());
+
+        List<Integer> rackIds = rack.stream().map(SimulatedNode::getNodeId).toList();
+        assertThat(cluster.getKeyspace().replicaSets().streamValues())
+                .as("the replica sets, of which one must have two members in the rebooted rack")
+                .anyMatch(replicas -> replicas.hasExclusion()
+                        && rackIds.stream().filter(replicas::isCurrent).count() == 2);
+        RebootTolerance tolerance = cluster.predictReboots(absent);
+        assertThat(rack).allMatch(node -> tolerance.toleratesRackReboot(node.getNodeId()));
+        rebootAndRequireQuorum(rack);
+    }
+
     /** The node at index 0 is the acceptor with the lowest id, and the one at index 5 is no acceptor. */
     @ParameterizedTest
     @ValueSource(ints = {0, 5})
