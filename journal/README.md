@@ -513,6 +513,7 @@
 - [Reads waited until they were overdue, although a hedge would have won](bugs/replication/reads-wait-until-overdue.md)
 - [A write that had been read was reported as refused](bugs/replication/refused-write-was-visible.md)
 - [The return of a rack overloads the cluster](bugs/replication/return-overloads-cluster.md)
+- [A pull that skipped equal times was aborted repeatedly](bugs/replication/skipping-pull-aborts-repeatedly.md)
 - [Slow repair with many keyspaces did not repeat](bugs/replication/slow-repair-many-keyspaces.md)
 - [One slow source holds a shard's whole catch-up](bugs/replication/slow-source-holds-catch-up.md)
 - [A partition stayed unreadable after its range tombstones were repaired](bugs/replication/stale-watermark-refuses-reads.md)

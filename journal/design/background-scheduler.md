@@ -104,4 +104,7 @@ A delay of 500 ms failed `keepsMostOfItsShareWhileItMeasuresSlowRequestsAgain`, 
 **Cost.** In that model a catch-up gets 0.22 to 0.24 CPUs, where it got 0.32 to 0.53. After a pause, the share needs 1.6 s to reach its maximum. A saturated node still gives 0.2 CPUs per shard to transfers, or its peers would never return.
 So a return still refuses requests if the survivors have less than that to spare, unless the kernel's priorities protect the loops.
 
+**The minimum is twice that of e44a114f.** That release had one lane of 0.2 CPUs per shard. Two busy lanes now get 0.4 CPUs per shard together.
+`PacedSchedulerTest` is weaker in that respect: it accepts twice the background work at the minimum share.
+
 **The test of the minimum.** The lanes' test allowed each 25% above its minimum, and no test bounded their sum. Each lane is now within 5% of the mean that the controller gives, and so is the sum of all job kinds, beside flushes.

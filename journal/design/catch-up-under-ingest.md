@@ -58,7 +58,7 @@ An atom outside the intervals is sent as before, unless another one hides it. Th
 | Case | Rule | Test in `SkippedTimesTest` |
 |---|---|---|
 | The source has imported the atom | An import removes its ticks from the counted times | `sendsAtomThatSourceHasImported` |
-| It imports the atom during the scan, which hides one of the backlog | The source checks the counted times after each page, and fails the pull | `losesNoAtomThatAnImportSupersedesDuringTheScan` |
+| It imports the atom during the scan, which hides one of the backlog | After each page the source [checks the skipped times](../bugs/replication/skipping-pull-aborts-repeatedly.md) against the new atoms, and fails the pull | `losesNoAtomThatAnImportSupersedesDuringTheScan` |
 | It admitted the atom before its start, above its closed timestamp | Counting starts above the newest stored atom. So it does after a snapshot and a rebuild | `sendsAtomThatSourceAdmittedBeforeItsRestart` |
 | A merged hint enters the total only at its first and last HLC time | The times between are not counted | `sendsAtomInTheMiddleOfMergedHint` |
 

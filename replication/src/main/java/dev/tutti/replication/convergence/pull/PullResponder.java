@@ -179,18 +179,20 @@ public final class PullResponder {
             return equalTimes == null || equalTimes.sourceIncarnation() != table.getIncarnation()
                     ? null
                     : IntStream.range(0, links.size())
-                            .mapToObj(index -> equalTimes.times().get(index).intersect(getCountedTimes(index)))
+                            .mapToObj(index -> registerSkippedTimes(
+                                    links.get(index), equalTimes.times().get(index)))
                             .toList();
         }
 
-        private HlcIntervals getCountedTimes(int index) {
-            return links.get(index).replica.total.getCountedTimes();
+        private static HlcIntervals registerSkippedTimes(ReplicaLink link, HlcIntervals equalTimes) {
+            return link.replica.total.registerSkippedTimes(link.peer.nodeId, equalTimes);
         }
 
         /** An atom that is imported during the scan can supersede a selected one, so the scan must not skip it. */
         private void checkSkippedTimes() {
             for (int index = 0; scope.skippedTimes() != null && index < links.size(); index++) {
-                if (!getCountedTimes(index).containsAll(scope.getSkippedTimes(index))) {
+                ReplicaLink link = links.get(index);
+                if (!link.replica.total.canSkipTimes(link.peer.nodeId, scope.getSkippedTimes(index))) {
                     throw new TransferException("range=" + scope.ranges()[index]
                             + " has imported atoms at an HLC time that the scan skips");
                 }

@@ -1,7 +1,10 @@
 package dev.tutti.replication.convergence.state;
 
 import dev.tutti.replication.transfer.HlcIntervals;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One copy's view of its {@link WriteSums}: the total that rounds compare, and the HLC times at which an equal total
@@ -21,6 +24,9 @@ public final class RangeTotal {
 
     /** See {@link #getCountedTimes}. */
     private HlcIntervals countedTimes = HlcIntervals.EMPTY;
+
+    /** By peer node ID, the counted times that its latest scan skips. Never truncated. Null before the first such scan. */
+    private @Nullable Map<Integer, HlcIntervals> skippedTimesByPeer;
 
     RangeTotal(WriteSums sums, int slot) {
         this.sums = sums;
@@ -47,8 +53,27 @@ public final class RangeTotal {
      * Returns HLC times at which the total counts every atom of the copy. A peer whose total grew equally in such an
      * interval lacks none of its atoms. Imports and the atoms of an earlier start or membership are not counted.
      */
-    public HlcIntervals getCountedTimes() {
+    HlcIntervals getCountedTimes() {
         return countedTimes;
+    }
+
+    /** Returns the part of equalTimes that a scan for peerNodeId may skip, and tracks it for {@link #canSkipTimes}. */
+    public HlcIntervals registerSkippedTimes(int peerNodeId, HlcIntervals equalTimes) {
+        HlcIntervals skippedTimes = equalTimes.intersect(countedTimes);
+        if (!skippedTimes.isEmpty()) {
+            if (skippedTimesByPeer == null) {
+                skippedTimesByPeer = HashMap.newHashMap(2);
+            }
+            skippedTimesByPeer.put(peerNodeId, skippedTimes);
+        }
+        return skippedTimes;
+    }
+
+    /** Returns whether the total is known to count every atom at skippedTimes, which a scan for peerNodeId skips. */
+    public boolean canSkipTimes(int peerNodeId, HlcIntervals skippedTimes) {
+        HlcIntervals registeredTimes = skippedTimesByPeer == null ? null : skippedTimesByPeer.get(peerNodeId);
+        return countedTimes.containsAll(skippedTimes)
+                || (registeredTimes != null && registeredTimes.containsAll(skippedTimes));
     }
 
     /**
@@ -62,9 +87,11 @@ public final class RangeTotal {
 
     /** Call this before atoms become visible that the total does not count. None of them has an HLC time in absentTimes. */
     public void recordUncountedAtoms(HlcIntervals absentTimes) {
-        countedTimes = countedTimes
-                .intersect(absentTimes.roundInward(sums.getBucketMicros()))
-                .keepLatest(MAX_INTERVAL_COUNT);
+        HlcIntervals unaffectedTimes = absentTimes.roundInward(sums.getBucketMicros());
+        countedTimes = countedTimes.intersect(unaffectedTimes).keepLatest(MAX_INTERVAL_COUNT);
+        if (skippedTimesByPeer != null) {
+            skippedTimesByPeer.values().removeIf(times -> !unaffectedTimes.containsAll(times));
+        }
     }
 
     /** Makes the total differ from what every peer expects, so that they pull. */

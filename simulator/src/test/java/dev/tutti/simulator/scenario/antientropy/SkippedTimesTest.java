@@ -28,13 +28,17 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
- * The receiver waits long for a pull of source, while their totals grow equally. In each test, source has an atom of that
- * time which its total does not count, so the pull must not skip it.
+ * The receiver waits long for a pull of source, while their totals grow equally. In each test, source has atoms that its
+ * total does not count. The pull must not skip them, and must not fail for those at other HLC times.
  */
 class SkippedTimesTest {
     private static final int BACKLOG_KEY_COUNT = 400;
     private static final Duration SETTLE_TIME = Duration.ofSeconds(6);
     private static final Duration PAGE_DELAY = Duration.ofMillis(400);
+    private static final Duration HINT_INTERVAL = Duration.ofMillis(300);
+
+    /** Enough keys to have one in every range. */
+    private static final int HINTED_KEY_COUNT = 40;
 
     record HintBatch(List<Mutation> hints) {}
 
@@ -58,7 +62,9 @@ class SkippedTimesTest {
     private final List<PartitionKey> keys =
             IntStream.range(0, BACKLOG_KEY_COUNT).mapToObj(scenario::createKey).toList();
     private final Set<Route> blockedPulls = new HashSet<>();
+    private final Set<Long> delayedPageCallIds = new HashSet<>();
     private boolean arePagesDelayed;
+    private int failedPageCount;
 
     @BeforeEach
     void createBacklog() {
@@ -99,15 +105,7 @@ class SkippedTimesTest {
     /** The total counts a merged hint only at its first and its last HLC time. */
     @Test
     void sendsAtomInTheMiddleOfMergedHint() {
-        byte[] rows = new byte[0];
-        for (int row = 1; row <= 3; row++) {
-            var write = new Mutation(keys.getFirst(), RowCodec.encodeAtoms(List.of(scenario.createValue(row, 2))));
-            var _ = write.assignHlcTime(scenario.getTimestamp());
-            rows = new RowMerger().mergeRowLists(rows, write.rows());
-            scenario.simulation.runFor(Duration.ofMillis(600));
-        }
-        assertThat(deliverHint(new Mutation(keys.getFirst(), rows)).appliedCount())
-                .isOne();
+        deliverMergedHints(List.of(keys.getFirst()), Duration.ofMillis(600));
 
         pullSource();
 
@@ -120,10 +118,7 @@ class SkippedTimesTest {
         blockedPulls.add(new Route(source, otherPeer));
         keys.forEach(key -> writeOnlyTo(otherPeer, key, 0, 2));
         scenario.simulation.runFor(SETTLE_TIME);
-        arePagesDelayed = true;
-        blockedPulls.remove(new Route(receiver, source));
-        scenario.simulation.runUntil(
-                () -> !getShard(receiver).convergence().listRunningPulls().isEmpty());
+        startSlowPull();
 
         blockedPulls.remove(new Route(source, otherPeer));
         scenario.simulation.runFor(SETTLE_TIME);
@@ -132,6 +127,51 @@ class SkippedTimesTest {
 
         assertThat(keys)
                 .allSatisfy(key -> assertThat(scenario.getCopy(receiver, key)).containsExactly(2));
+    }
+
+    @Test
+    void failsNoPullWhileSourceAdmitsHintsAtLaterTimes() {
+        deliverHintsPeriodically(Duration.ofMillis(4500));
+        startSlowPull();
+
+        deliverHintsPeriodically(SETTLE_TIME);
+
+        assertThat(delayedPageCallIds).isNotEmpty();
+        assertThat(failedPageCount).isZero();
+        arePagesDelayed = false;
+        deliverHintsPeriodically(Duration.ofSeconds(1));
+        assertThat(keys)
+                .allSatisfy(key -> assertThat(scenario.getCopy(receiver, key)).contains(1));
+    }
+
+    private void startSlowPull() {
+        arePagesDelayed = true;
+        blockedPulls.remove(new Route(receiver, source));
+        scenario.simulation.runUntil(
+                () -> !getShard(receiver).convergence().listRunningPulls().isEmpty());
+    }
+
+    /** Each delivery splits the last counted interval of every range. */
+    private void deliverHintsPeriodically(Duration duration) {
+        for (int index = 0; index < duration.dividedBy(HINT_INTERVAL); index++) {
+            deliverMergedHints(keys.subList(0, HINTED_KEY_COUNT), Duration.ofMillis(1));
+            scenario.simulation.runFor(HINT_INTERVAL);
+        }
+    }
+
+    private void deliverMergedHints(List<PartitionKey> hintedKeys, Duration writeInterval) {
+        byte[] rows = new byte[0];
+        for (int row = 1; row <= 3; row++) {
+            var write =
+                    new Mutation(hintedKeys.getFirst(), RowCodec.encodeAtoms(List.of(scenario.createValue(row, 2))));
+            var _ = write.assignHlcTime(scenario.getTimestamp());
+            rows = new RowMerger().mergeRowLists(rows, write.rows());
+            scenario.simulation.runFor(writeInterval);
+        }
+        byte[] mergedRows = rows;
+        List<Mutation> hints =
+                hintedKeys.stream().map(key -> new Mutation(key, mergedRows)).toList();
+        assertThat(deliverHints(hints).appliedCount()).isEqualTo(hints.size());
     }
 
     private void pullSource() {
@@ -144,15 +184,11 @@ class SkippedTimesTest {
         var _ = scenario.write(node, ConsistencyLevel.ONE, key, scenario.createValue(row, value));
     }
 
-    private HintReceipt deliverHint(Mutation hint) {
+    private HintReceipt deliverHints(List<Mutation> hints) {
         var method = new RpcMethod<>("hints.deliver", HintBatch.class, HintReceipt.class);
         CompletableFuture<HintReceipt> receipt = source.call(_ -> getShard(source)
                 .rpc()
-                .call(
-                        new Endpoint(source.getAddress(), 0),
-                        method,
-                        new HintBatch(List.of(hint)),
-                        SETTLE_TIME.toNanos()));
+                .call(new Endpoint(source.getAddress(), 0), method, new HintBatch(hints), SETTLE_TIME.toNanos()));
         return scenario.simulation.await(receipt);
     }
 
@@ -160,8 +196,13 @@ class SkippedTimesTest {
         var route = new Route(message.sender().address(), message.target().address());
         String method = message.getRpcMethod();
         if (arePagesDelayed && method.equals("transfer.page") && route.equals(new Route(receiver, source))) {
+            delayedPageCallIds.add(message.getRpcCallId());
             scenario.simulation.schedule(PAGE_DELAY.toNanos(), () -> network.deliver(message));
             return true;
+        }
+        if (message.type() == MessageType.RPC_RESPONSE && delayedPageCallIds.contains(message.getRpcCallId())) {
+            // The byte after the call ID is the success flag.
+            failedPageCount += message.payload()[Long.BYTES] == 0 ? 1 : 0;
         }
         return message.type() == MessageType.WRITE_REQUEST
                 || (method.startsWith("hints.") && !route.equals(new Route(source, source)))
