@@ -9,7 +9,9 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import org.awaitility.Awaitility;
 
 /** The loopback addresses of this module's tests, and helpers for raw sockets. */
@@ -20,13 +22,24 @@ public final class TestNetwork {
     /** Only a failing test waits this long. */
     public static final Duration TIMEOUT = Duration.ofSeconds(30);
 
+    private static final Set<Integer> RETURNED_PORTS = ConcurrentHashMap.newKeySet();
+
     private TestNetwork() {}
 
     public static int findFreePort() {
         return findFreePort(FIRST_ADDRESS);
     }
 
+    /** Never returns a port twice, although the kernel may offer it again before its first user has bound it. */
     public static int findFreePort(String address) {
+        int port;
+        do {
+            port = bindAnyPort(address);
+        } while (!RETURNED_PORTS.add(port));
+        return port;
+    }
+
+    private static int bindAnyPort(String address) {
         try (var socket = new ServerSocket(0, 1, InetAddress.ofLiteral(address))) {
             return socket.getLocalPort();
         } catch (IOException e) {
