@@ -409,6 +409,7 @@
 - [Expensive selectors blocked the loop](bugs/limits/selectors-block-loop.md)
 - [SIGTERM waited for the start of the warm-up's scratch cluster](bugs/limits/sigterm-waits-for-warm-up.md)
 - [`COPY FROM` and scans behind deleted partitions were slow](bugs/limits/slow-import-and-scan.md)
+- [Clients that read slowly but steadily were disconnected](bugs/limits/slow-readers-disconnected.md)
 - [One slow survivor made healthy nodes refuse requests for other ranges](bugs/limits/slow-survivor-fails-other-ranges.md)
 - [Large values stopped a node with a small heap](bugs/limits/small-heap-hostile-load.md)
 - [A paused rack blocked the messages between the other replicas](bugs/limits/stalled-peer-frames.md)

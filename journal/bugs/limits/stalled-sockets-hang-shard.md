@@ -7,6 +7,6 @@ The set also retained every closed socket that had ever had unsent output. The b
 
 **Fix.** A socket leaves the set when its stall timeout is cancelled.
 
-**Cost.** None. But under that load the node now disconnects clients that read steadily, 824 times in one run of the script, which e44a114f served from a larger pool. Starting no further reads instead would be better, and was not built.
+**Cost.** None. It exposed that the node [disconnected clients that read steadily](slow-readers-disconnected.md).
 
-**Test.** `ClientListenerTest.forgetsAStalledSocketOnceItIsClosed`. The disconnects have no test.
+**Test.** `ClientListenerTest.forgetsAStalledSocketOnceItIsClosed`.

@@ -122,7 +122,8 @@ public final class AdmissionGate {
     public boolean mayStart(Session session, int shape) {
         return hasTimeLeft()
                 && pool.mayStart(session.getAccount(), shape)
-                && !session.getAccount().isHeld();
+                && !session.getAccount().isHeld()
+                && session.getResponses().waitUntilWritable().isDone();
     }
 
     private long getBudgetNanos() {

@@ -1,5 +1,6 @@
 package dev.tutti.server.client;
 
+import dev.tutti.core.memory.MemoryPool;
 import dev.tutti.cql.CqlService;
 import dev.tutti.server.config.ClientSettings;
 import dev.tutti.server.runtime.ConnectionLimiter;
@@ -15,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
 
 /** The CQL port. The accepting loop hands each connection to the shard with the fewest. Thread-safe. */
@@ -36,13 +38,29 @@ public final class ClientListener {
     public ClientListener(
             InetSocketAddress address, ClientSettings settings, Tls tls, NodeThreads threads, CqlService cql)
             throws IOException {
+        this(address, settings, tls, threads, cql, Sockets::getUsedBufferShare);
+    }
+
+    /** @param usedBufferShare returns the part of their budget that the socket buffers take */
+    ClientListener(
+            InetSocketAddress address,
+            ClientSettings settings,
+            Tls tls,
+            NodeThreads threads,
+            CqlService cql,
+            DoubleSupplier usedBufferShare)
+            throws IOException {
         this.settings = settings;
 
         this.cql = cql;
         List<NettyEventLoop> loops = threads.getShardLoops();
+        long maxDeferredBytes = loops.getFirst().getMemory().getSharedCapacityBytes(MemoryPool.RESULT) / loops.size();
         shards = IntStream.range(0, loops.size())
-                .mapToObj(index ->
-                        new Shard(index, loops.get(index), ConcurrentHashMap.newKeySet(), new ClientSocket.Buffers()))
+                .mapToObj(index -> new Shard(
+                        index,
+                        loops.get(index),
+                        ConcurrentHashMap.newKeySet(),
+                        new ClientSocket.Buffers(usedBufferShare, maxDeferredBytes)))
                 .toList();
         limiter = new ConnectionLimiter(
                 "CQL", DescriptorShare.CLIENTS, settings.maxConnections(), settings.maxConnectionsPerAddress());

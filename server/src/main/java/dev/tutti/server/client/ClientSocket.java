@@ -21,6 +21,7 @@ import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +30,10 @@ import org.jspecify.annotations.Nullable;
  * grow the node's memory; if that lasts, it is disconnected. Confined to its shard's loop.
  */
 final class ClientSocket extends SocketHandler implements ClientChannel {
-    /** Above these shares of the socket buffers in use, a stalled connection is closed soon, or as new output needs its buffers. */
-    private static final double NO_STALL_BUFFER_SHARE = 0.4;
+    /** Above this share of the socket buffers in use, a connection with unsent output is throttled. */
+    private static final double THROTTLE_BUFFER_SHARE = 0.25;
 
+    /** Above this share, stalled connections are closed as new output needs their buffers. */
     private static final double NO_BACKLOG_BUFFER_SHARE = 0.7;
 
     /** While others wait for memory, a client that has read nothing for this long is disconnected. */
@@ -54,6 +56,20 @@ final class ClientSocket extends SocketHandler implements ClientChannel {
 
         /** The sockets with a stall timeout, by the time of their last known progress. */
         private final SequencedSet<ClientSocket> stalledSockets = new LinkedHashSet<>();
+
+        private final DoubleSupplier usedShare;
+        private final DeferredOutput.Budget deferredBudget;
+
+        /** @param usedShare returns the part of their budget that the node's socket buffers take */
+        Buffers(DoubleSupplier usedShare, long maxDeferredBytes) {
+            this.usedShare = usedShare;
+            deferredBudget = new DeferredOutput.Budget(maxDeferredBytes);
+        }
+
+        /** Reading usedShare takes the allocator's locks, so a loop without unsent output skips it. */
+        private boolean exceedsShare(double share) {
+            return !stalledSockets.isEmpty() && usedShare.getAsDouble() > share;
+        }
     }
 
     private final Buffers buffers;
@@ -68,6 +84,8 @@ final class ClientSocket extends SocketHandler implements ClientChannel {
     /** The unsent responses of a client that does not keep up. */
     private final Reservation backlog;
 
+    private final DeferredOutput deferredOutput;
+
     private CompletableFuture<Void> writability = CompletableFuture.completedFuture(null);
     private long writtenBytes;
 
@@ -76,6 +94,10 @@ final class ClientSocket extends SocketHandler implements ClientChannel {
 
     private @Nullable ByteWriter output;
     private @Nullable Cancellable stallTimeout;
+
+    /** While set, the connection is not writable and defers its output, until the kernel has accepted all of it. */
+    private boolean isThrottled;
+
     private boolean isFlushQueued;
     private boolean isClosing;
     private boolean isReadingPaused;
@@ -94,6 +116,7 @@ final class ClientSocket extends SocketHandler implements ClientChannel {
         this.buffers = buffers;
         this.loginListener = loginListener;
         backlog = loop.getMemory().createReservation(MemoryPool.RESULT);
+        deferredOutput = new DeferredOutput(buffers.deferredBudget);
         remoteAddress = Sockets.getRemoteHost(channel);
         channel.config()
                 .setWriteBufferWaterMark(
@@ -164,7 +187,9 @@ final class ClientSocket extends SocketHandler implements ClientChannel {
             loginListener.run();
             loginListener = null;
         }
-        if (output != null && output.length() > MAX_BUFFERED_BYTES) {
+        // Beside slow readers, a connection must learn soon that it is throttled, since each may be one.
+        int maxBufferedBytes = buffers.stalledSockets.isEmpty() ? MAX_BUFFERED_BYTES : DeferredOutput.CHUNK_BYTES;
+        if (output != null && output.length() > maxBufferedBytes) {
             writeOutput(output);
         }
         if (!isFlushQueued) {
@@ -185,27 +210,76 @@ final class ClientSocket extends SocketHandler implements ClientChannel {
             }
             output = null;
         }
-        if (isClosing) {
+        if (isClosing && deferredOutput.isEmpty()) {
             var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
         }
     }
 
     private void writeOutput(ByteWriter frames) {
-        if (!buffers.stalledSockets.isEmpty() && Sockets.getUsedBufferShare() > NO_BACKLOG_BUFFER_SHARE) {
-            abortStalledSockets(frames.length());
+        if (frames.length() == 0 || !channel.isOpen()) {
+            frames.clear();
+            return;
+        }
+        writtenBytes += frames.length();
+        boolean shouldDefer = isThrottled
+                || (frames.length() > DeferredOutput.CHUNK_BYTES && buffers.exceedsShare(THROTTLE_BUFFER_SHARE));
+        if (!shouldDefer || !deferredOutput.tryAppend(frames)) {
+            writeToSocketBuffers(frames);
+        }
+        if (isThrottled) {
+            backlog.forceResize(getBacklogBytes());
+        } else if (getBacklogBytes() > 0) {
+            sendDeferredOutput();
+        }
+    }
+
+    /** Writes the deferred output and then frames, however little of them the kernel accepts. */
+    private void writeToSocketBuffers(ByteWriter frames) {
+        if (buffers.exceedsShare(NO_BACKLOG_BUFFER_SHARE)) {
+            abortStalledSockets(deferredOutput.getByteCount() + frames.length());
         }
         if (!channel.isOpen()) {
             frames.clear();
-        } else if (frames.length() > 0) {
-            writtenBytes += frames.length();
-            writeAndClear(frames);
-            if (!writability.isDone()) {
-                backlog.forceResize(getUnsentBytes());
-            }
-            if (getUnsentBytes() > 0) {
-                startStallTimeout();
-            }
+            return;
         }
+        while (!deferredOutput.isEmpty()) {
+            var _ = channel.write(deferredOutput.removeChunk(), channel.voidPromise());
+        }
+        writeAndClear(frames);
+    }
+
+    /** Writes as much deferred output as the kernel accepts, and then starts, continues or ends the throttling. */
+    private void sendDeferredOutput() {
+        while (!deferredOutput.isEmpty() && getUnsentBytes() == 0 && channel.isOpen()) {
+            var _ = channel.writeAndFlush(deferredOutput.removeChunk(), channel.voidPromise());
+        }
+        if (!channel.isOpen()) {
+            return;
+        }
+        if (getUnsentBytes() > 0) {
+            startStallTimeout();
+        }
+        isThrottled =
+                !deferredOutput.isEmpty() || (getUnsentBytes() > 0 && buffers.exceedsShare(THROTTLE_BUFFER_SHARE));
+        if (isThrottled) {
+            // The listener runs within a flush, while the empty buffer still counts as unsent.
+            var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> loop.execute(this::resumeOutput));
+        }
+        updateWritability();
+        if (!writability.isDone()) {
+            backlog.forceResize(getBacklogBytes());
+        }
+    }
+
+    private void resumeOutput() {
+        sendDeferredOutput();
+        if (isClosing && deferredOutput.isEmpty() && channel.isOpen()) {
+            requestFlush();
+        }
+    }
+
+    private long getBacklogBytes() {
+        return getUnsentBytes() + deferredOutput.getByteCount();
     }
 
     /** Frees byteCount of socket buffers, from the clients that have read nothing for longest. */
@@ -229,12 +303,13 @@ final class ClientSocket extends SocketHandler implements ClientChannel {
     @Override
     public void setReadingPaused(boolean isPaused) {
         isReadingPaused = isPaused;
-        uploadTimeout.setSuspended(isPaused);
         updateAutoRead();
     }
 
     private void updateAutoRead() {
-        channel.config().setAutoRead(channel.isWritable() && !isReadingPaused);
+        boolean isReading = isWritable() && !isReadingPaused;
+        channel.config().setAutoRead(isReading);
+        uploadTimeout.setSuspended(!isReading);
         uploadTimeout.restartTimeout();
     }
 
@@ -254,15 +329,26 @@ final class ClientSocket extends SocketHandler implements ClientChannel {
 
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
-        boolean isWritable = channel.isWritable();
+        updateWritability();
+    }
+
+    private boolean isWritable() {
+        return channel.isWritable() && !isThrottled;
+    }
+
+    private void updateWritability() {
+        boolean isWritable = isWritable();
+        if (isWritable == writability.isDone() || !channel.isOpen()) {
+            return;
+        }
         updateAutoRead();
         if (!isClosing) {
             cancelStallTimeout();
             startStallTimeout();
         }
-        if (!isWritable && writability.isDone()) {
+        if (!isWritable) {
             writability = new CompletableFuture<>();
-        } else if (isWritable) {
+        } else {
             backlog.release();
             writability.complete(null);
         }
@@ -279,15 +365,17 @@ final class ClientSocket extends SocketHandler implements ClientChannel {
         long delayNanos = Math.min(remainingNanos, PROGRESS_TIMEOUT_NANOS);
         long sentBytes = getSentBytes();
         stallTimeout = loop.schedule(delayNanos, () -> {
-            boolean isMemoryShort = loop.getMemory().hasSharedWaiters(MemoryPool.RESULT)
-                    || Sockets.getUsedBufferShare() > NO_STALL_BUFFER_SHARE;
-            boolean hasProgressed = getSentBytes() > sentBytes;
+            boolean isMemoryShort = loop.getMemory().hasSharedWaiters(MemoryPool.RESULT);
+            boolean hasProgressed = getSentBytes() > sentBytes || Sockets.hasTransmittedWithin(channel, delayNanos);
             if (hasProgressed) {
                 buffers.stalledSockets.addLast(this);
             }
-            if (!isClosing && getUnsentBytes() == 0) {
+            if (!isClosing && getBacklogBytes() == 0) {
                 cancelStallTimeout();
-            } else if (!isClosing && hasProgressed && channel.isWritable()) {
+            } else if (!isClosing
+                    && hasProgressed
+                    && channel.isWritable()
+                    && getBacklogBytes() <= settings.maxOutputBytes()) {
                 scheduleStallCheck(settings.stallTimeoutNanos());
             } else if (delayNanos == remainingNanos || (isMemoryShort && !hasProgressed)) {
                 Sockets.abort(channel);
@@ -299,7 +387,7 @@ final class ClientSocket extends SocketHandler implements ClientChannel {
 
     /** Returns a count that grows as the kernel accepts output. */
     private long getSentBytes() {
-        return writtenBytes - getUnsentBytes();
+        return writtenBytes - getBacklogBytes();
     }
 
     private void cancelStallTimeout() {
@@ -317,6 +405,7 @@ final class ClientSocket extends SocketHandler implements ClientChannel {
         uploadTimeout.cancel();
         cancelStallTimeout();
         connection.close();
+        deferredOutput.clear();
         backlog.release();
         writability.complete(null);
     }

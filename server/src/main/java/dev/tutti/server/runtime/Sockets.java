@@ -14,6 +14,7 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -23,6 +24,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Creates TCP sockets on epoll where it is available, and on NIO elsewhere. */
@@ -134,6 +136,18 @@ public final class Sockets {
     /** Returns the part of their budget that the socket buffers take. */
     public static double getUsedBufferShare() {
         return (double) ALLOCATOR.metric().usedDirectMemory() / MAX_BUFFER_BYTES;
+    }
+
+    /**
+     * Returns whether the kernel has sent new data on channel within the last periodNanos, or false without epoll. A full
+     * socket accepts output only once a third of its buffer is free, which takes a slow reader many seconds.
+     */
+    public static boolean hasTransmittedWithin(Channel channel, long periodNanos) {
+        if (!(channel instanceof EpollSocketChannel socket) || !socket.isActive()) {
+            return false;
+        }
+        EpollTcpInfo info = socket.tcpInfo();
+        return info.retransmits() == 0 && TimeUnit.MILLISECONDS.toNanos(info.lastDataSent()) < periodNanos;
     }
 
     public static InetSocketAddress createAddress(String ipLiteral, int port) {

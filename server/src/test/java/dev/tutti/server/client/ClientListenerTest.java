@@ -4,6 +4,7 @@ import static dev.tutti.server.TestNetwork.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cql.ClientChannel;
@@ -11,6 +12,7 @@ import dev.tutti.cql.CqlConnection;
 import dev.tutti.cql.CqlService;
 import dev.tutti.server.TestNetwork;
 import dev.tutti.server.config.ClientSettings;
+import dev.tutti.server.config.NativeMemory;
 import dev.tutti.server.config.SecuritySettings;
 import dev.tutti.server.runtime.NodeThreads;
 import dev.tutti.server.runtime.ProcessorAffinity;
@@ -22,16 +24,21 @@ import java.io.PrintStream;
 import java.lang.ref.WeakReference;
 import java.net.Socket;
 import java.net.SocketException;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.DoubleSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -47,6 +54,7 @@ class ClientListenerTest {
     private final NodeThreads threads = new NodeThreads("test", 2, ProcessorAffinity.NONE, failure::complete);
     private final EchoService service = new EchoService();
     private final List<Socket> sockets = new CopyOnWriteArrayList<>();
+    private DoubleSupplier usedBufferShare = Sockets::getUsedBufferShare;
     private ClientListener listener;
 
     /** Echoes its input. A connection is ready once it has sent anything. */
@@ -314,6 +322,78 @@ class ClientListenerTest {
         socket.getInputStream().skipNBytes(100L << 20);
     }
 
+    @Test
+    void slowsAClientWhoseRequestsOutpaceItsReadsWithinTheSocketBuffers() throws Exception {
+        long initialBytes = getUsedBufferBytes();
+        long budgetBytes = 48 << 20;
+        var peakBytes = new AtomicLong();
+        usedBufferShare = () -> (double) (getUsedBufferBytes() - initialBytes) / budgetBytes;
+        listen(LONG_TIMEOUT_NANOS, LONG_TIMEOUT_NANOS, 1 << 30);
+        Socket socket = connect();
+        var _ = CompletableFuture.runAsync(() -> writeUntilClosed(socket));
+
+        for (int count = 0; count < 400; count++) {
+            socket.getInputStream().skipNBytes(64 << 10);
+            peakBytes.accumulateAndGet(getUsedBufferBytes() - initialBytes, Math::max);
+            Thread.sleep(2);
+        }
+
+        assertThat(listener.getConnectionCount()).isEqualTo(1);
+        assertThat(peakBytes).hasValueLessThan(budgetBytes);
+    }
+
+    @Test
+    void sendsLargeResponsesInOrderAndBeforeClosingWhileSocketBuffersAreShort() throws IOException {
+        usedBufferShare = () -> 0.3;
+        listen(LONG_TIMEOUT_NANOS, LONG_TIMEOUT_NANOS);
+        Socket socket = connect();
+        assertEchoes(socket);
+        var expected = new byte[32 << 20];
+        new Random(1).nextBytes(expected);
+        int responseBytes = 1_000_003;
+        long initialBytes = getUsedBufferBytes();
+
+        CompletableFuture.runAsync(
+                        () -> {
+                            ClientChannel channel = service.channels.getFirst().get();
+                            for (int offset = 0; offset < expected.length; offset += responseBytes) {
+                                channel.getOutput()
+                                        .writeBytes(
+                                                expected, offset, Math.min(responseBytes, expected.length - offset));
+                                channel.requestFlush();
+                            }
+                            channel.closeAfterFlush();
+                        },
+                        threads.getShardLoops().get(service.shardIndexes.getFirst()))
+                .join();
+
+        assertThat(getUsedBufferBytes() - initialBytes).isLessThan(expected.length / 2);
+        assertThat(Arrays.mismatch(socket.getInputStream().readAllBytes(), expected))
+                .isEqualTo(-1);
+    }
+
+    /** The kernel accepts further output only after this client has read for longer than the stall timeout. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void keepsAClientThatReadsOnlyFromTheKernelsBuffer() throws Exception {
+        listen(LONG_TIMEOUT_NANOS, SECONDS.toNanos(2), 64 << 20);
+        Socket socket = connect();
+        socket.setReceiveBufferSize(64 << 10);
+        writeUntilClosed(socket, 16 << 20);
+
+        for (int count = 0; count < 90; count++) {
+            socket.getInputStream().skipNBytes(12 << 10);
+            Thread.sleep(50);
+        }
+
+        assertThat(listener.getConnectionCount()).isEqualTo(1);
+    }
+
+    private static long getUsedBufferBytes() {
+        return Math.round(Sockets.getUsedBufferShare()
+                * NativeMemory.computeSocketBufferBytes(Runtime.getRuntime().maxMemory()));
+    }
+
     private void listen(long loginTimeoutNanos, long stallTimeoutNanos) throws IOException {
         listen(loginTimeoutNanos, stallTimeoutNanos, 1 << 20);
     }
@@ -325,7 +405,8 @@ class ClientListenerTest {
                         MAX_CONNECTIONS, MAX_CONNECTIONS, loginTimeoutNanos, maxOutputBytes, stallTimeoutNanos, 0, 0),
                 new Tls(SecuritySettings.DEFAULTS),
                 threads,
-                service);
+                service,
+                usedBufferShare);
     }
 
     private Socket connect() throws IOException {
