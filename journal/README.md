@@ -247,6 +247,7 @@
 - [A row with one element grew with every update](bugs/cql/exact-clustering-growth.md)
 - [Updates of other columns failed a large response that selects an inexact key](bugs/cql/exact-clustering-reports-change.md)
 - [The result of a failed condition differed from Cassandra's](bugs/cql/failed-condition-result.md)
+- [Many element selectors are refused beside GROUP BY](bugs/cql/grouped-element-selectors-refused.md)
 - [Writes at the head of a partition failed large limits and filtered pages](bugs/cql/head-writes-fail-large-response.md)
 - [An append that was marked as idempotent was applied twice](bugs/cql/idempotent-append-applied-twice.md)
 - [A delayed conditional DELETE removed the same client's next lease](bugs/cql/late-conditional-write.md)

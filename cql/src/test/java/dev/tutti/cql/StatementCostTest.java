@@ -2,6 +2,7 @@ package dev.tutti.cql;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.ProtocolConstants;
@@ -13,6 +14,7 @@ import com.datastax.oss.protocol.internal.response.result.Prepared;
 import com.datastax.oss.protocol.internal.response.result.Rows;
 import com.sun.management.ThreadMXBean;
 import dev.tutti.cql.parser.CqlParser;
+import dev.tutti.testkit.junit.ExpectedFailure;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.Collections;
@@ -362,6 +364,19 @@ class StatementCostTest {
                         selector.startsWith("max")
                                 ? List.of(formatRow.apply(1))
                                 : List.of(formatRow.apply(0), formatRow.apply(1)));
+    }
+
+    @Test
+    @ExpectedFailure("the error of the grouped read")
+    void selectsManyElementsOfEachGroup() {
+        client.run(
+                "CREATE TABLE g (k int, c int, m map<int, int>, PRIMARY KEY (k, c))",
+                "INSERT INTO g (k, c, m) VALUES (1, 1, {" + join(2_000, ",", index -> index + ":" + index) + "})");
+        String text = "SELECT " + join(900, ",", index -> "m[" + index + "]") + " FROM g GROUP BY k, c";
+
+        assertThat(catchThrowable(() -> client.select(text)))
+                .as("the error of the grouped read")
+                .isNull();
     }
 
     @Test
