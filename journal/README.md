@@ -272,6 +272,7 @@
 ## bugs/disk-faults
 
 - [Compaction dropped blocks that were readable again](bugs/disk-faults/compaction-drops-readable-block.md)
+- [The compaction of a large partition makes a node refuse writes for a moment](bugs/disk-faults/compaction-reports-full-disk.md)
 - [Full disks refused conditional deletes](bugs/disk-faults/conditional-deletes-on-full-disks.md)
 - [A damaged block made other keyspaces unavailable](bugs/disk-faults/damage-of-other-keyspace.md)
 - [An accepted data loss dropped the whole partition of a damaged block](bugs/disk-faults/damaged-block-drops-partition.md)
