@@ -244,6 +244,7 @@
 - [A conditional batch kept its write to a row that it deleted](bugs/cql/conditional-batch-keeps-deleted-row.md)
 - [Earlier deletes failed a large count](bugs/cql/earlier-deletes-fail-large-count.md)
 - [Equal appends of one Java session were acknowledged and lost](bugs/cql/equal-appends-lost.md)
+- [A long response shows a part of a write whose values have expired meanwhile](bugs/cql/erased-value-tears-large-response.md)
 - [A row with one element grew with every update](bugs/cql/exact-clustering-growth.md)
 - [Updates of other columns failed a large response that selects an inexact key](bugs/cql/exact-clustering-reports-change.md)
 - [The result of a failed condition differed from Cassandra's](bugs/cql/failed-condition-result.md)
@@ -314,6 +315,7 @@
 - [An acceptor with an old disk confirmed an exclusion to a damaged replica](bugs/disk-proofs/exclusion-confirmed-by-old-acceptor.md)
 - [A rebuilt replica accepted a coordinator that lacked an exclusion](bugs/disk-proofs/exclusion-unenforced-after-rebuild.md)
 - [An image from during a fill completed an obsolete read quorum](bugs/disk-proofs/filling-image-answers-reads.md)
+- [The handovers of rolled-back disks wait without end](bugs/disk-proofs/handover-waits-for-unconfirmed-peer.md)
 - [An image from before a node's admission started as a ready, empty replica](bugs/disk-proofs/image-from-before-admission.md)
 - [A log that was missing before the first flush was not reported](bugs/disk-proofs/missing-log-unreported.md)
 - [No peer could vouch for a disk at a new address](bugs/disk-proofs/new-address-loses-voucher.md)
