@@ -148,6 +148,7 @@
 - [The simulator's CPU time per seed](measurements/simulator-cpu.md)
 - [Every statement kind beside Cassandra](measurements/statement-kinds.md)
 - [Seeds, scripts and CPU after the restructuring](measurements/sweep-after-restructuring.md)
+- [A sweep of 20,478 seeds, and the cost of the fixes beside it](measurements/sweep-under-the-fixed-limit.md)
 - [The tail on 8-core nodes, by cause](measurements/tail-latency.md)
 - [Data ten times memory](measurements/ten-times-memory.md)
 - [Traffic that Tutti was not tuned to](measurements/varied-workloads.md)
